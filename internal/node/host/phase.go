@@ -71,10 +71,3 @@ func (rs *Replicas) ballotCost() time.Duration {
 	}
 	return max(h.flusher.flushTime(), (h.phases.takes(time.Since(h.began))-rs.node.Links.LongestTimeout())/2)
 }
-
-// MayAwaitFlushes reports whether slow disks explain a wait for a round. A phase waits for one flush or for two, so it may take twice
-// as long as the last did. Whatever was sent again meanwhile would wait for the same flushes.
-func (rs *Replicas) MayAwaitFlushes(waited time.Duration) bool {
-	h := rs.host.Load()
-	return h != nil && waited < min(2*h.phases.lately(time.Since(h.began)), RoundLasts)
-}

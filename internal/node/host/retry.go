@@ -17,8 +17,8 @@ import (
 // the replies are still on their way, and a new ballot would preempt a round that is nearly over. A replica
 // therefore has two rules:
 //
-//   - It asks again when a connection has broken. Otherwise it does so only after Patience, and once a majority has
-//     read what it sent and has had time to flush. A seat may have ignored that, for a disk that was behind or a catch-up.
+//   - It asks again only when a connection has broken, or a seat has come back (solicitAgain). If a seat has dropped a request
+//     for another reason, the call goes on to another replica. A round that outlives its request is repeated for the later ones.
 //   - It begins no ballot while another replica's round is at work on the slot.
 //
 // A proposer sends to every seat, so a round that has not reached this replica lately is taken to be dead. That
@@ -28,6 +28,9 @@ import (
 // RoundLasts is how long a round counts as at work after it has asked this
 // replica. A phase may wait for the flush in progress, and then for its own.
 const RoundLasts = 2 * mesh.Patience
+
+// requestLasts is how long a replica works for a request.
+const requestLasts = 2 * mesh.Deadline
 
 // openSlot is a slot for which requests wait here.
 type openSlot struct {
@@ -173,7 +176,7 @@ func (g *group) look(out *mesh.Batch, slot string, s *openSlot, now time.Time) {
 		g.unpark(s)
 	case needsBallot && !g.proposes(slot) && g.rival(slot).heard.IsZero() && now.Sub(s.began) < g.node.replicas.ballotCost()/2:
 		// A read has met another seat's vote, whose Accept may still be on its way here.
-	case needsBallot || waited >= mesh.Patience && !g.mayBeQueued(waited) || g.linkBrokeWithin(waited):
+	case needsBallot || g.linkBrokeWithin(waited) || waited > requestLasts:
 		if s.asked = now; needsBallot {
 			s.began = now
 		}
@@ -183,11 +186,6 @@ func (g *group) look(out *mesh.Batch, slot string, s *openSlot, now time.Time) {
 	if g.closeIfDone(out, s); !s.closed {
 		g.planLook(s, now.Add(min(g.nextLook(now.Sub(s.asked)), rivalLasts)))
 	}
-}
-
-// mayBeQueued reports whether what a round has sent a while ago, or the replies to it, may still wait for a processor, a link or a disk.
-func (g *group) mayBeQueued(while time.Duration) bool {
-	return g.node.replicas.MayAwaitFlushes(while) || g.node.EpochDelay(g.replica.Epoch()) > while/8
 }
 
 func (g *group) linkBrokeWithin(while time.Duration) bool {
@@ -241,7 +239,7 @@ func (g *group) proposes(slot string) bool {
 func (g *group) expire(slot string, s *openSlot, now time.Time) {
 	s.parked = slices.DeleteFunc(s.parked, func(p parked) bool { return now.Sub(p.since) >= mesh.Deadline })
 	s.asks = slices.DeleteFunc(s.asks, func(id replica.RequestID) bool {
-		if a := g.asks.get(id); a.id != 0 && now.Sub(a.since) < 2*mesh.Deadline {
+		if a := g.asks.get(id); a.id != 0 && now.Sub(a.since) < requestLasts {
 			return false
 		}
 		g.asks.end(id)

@@ -352,7 +352,7 @@ func TestAProposalWaitsForARivalAtWorkAndNoLonger(t *testing.T) {
 	})
 }
 
-func TestARoundAsksAgainOnlyIfAConnectionBrokeOrAfterLong(t *testing.T) {
+func TestARoundAsksAgainOnlyIfAConnectionBrokeOrForALaterRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newDistantReplica(t)
 		askedAgainIn := func(while time.Duration) (again bool) {
@@ -362,9 +362,10 @@ func TestARoundAsksAgainOnlyIfAConnectionBrokeOrAfterLong(t *testing.T) {
 			return again
 		}
 		r.event(func(*mesh.Batch) { r.ask(&Request{Slot: "slot", Propose: true}, mesh.Ticket{To: nobody{}}) })
-		if askedAgainIn(mesh.Patience - time.Millisecond) {
+		if askedAgainIn(requestLasts - time.Millisecond) {
 			t.Error("it repeats what a live connection will deliver")
 		}
+		r.event(func(*mesh.Batch) { r.ask(&Request{Slot: "slot", Propose: true}, mesh.Ticket{To: nobody{}}) })
 		if !askedAgainIn(mesh.Patience * 2 / 3) {
 			t.Error("it never repeats what a seat may have dropped")
 		}
@@ -544,52 +545,6 @@ func TestANodeWithAQuickDiskTakesOverNoRoundOfASlowMajorityForAHiccup(t *testing
 			}
 		})
 	}
-}
-
-// queuedLinks has the echoes of every node late.
-type queuedLinks struct{ *fakeLinks }
-
-func (queuedLinks) Load(uint32) peer.Load { return peer.Load{Delay: mesh.Patience} }
-
-func TestARoundDoesNotRepeatWhatMayStillBeInAQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, began := newDistantReplica(t), time.Now()
-		links := r.fakeLinks()
-		askedAgain := func(over mesh.FailureDetector) (again bool) {
-			r.event(func(*mesh.Batch) { r.node.Links = over })
-			r.roundAfter(RoundLasts)
-			r.event(func(*mesh.Batch) { again = r.open.Get("slot").asked.After(began) })
-			return again
-		}
-		r.event(func(*mesh.Batch) { r.ask(&Request{Slot: "slot", Propose: true}, mesh.Ticket{To: nobody{}}) })
-		if askedAgain(queuedLinks{links}) {
-			t.Error("it adds to the queues")
-		}
-		if !askedAgain(links) {
-			t.Error("it does not repeat what has arrived and was not answered")
-		}
-	})
-}
-
-func TestARoundDoesNotRepeatWhatWaitsForSlowDisks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newDistantReplica(t)
-		r.node.replicas.host.Store(r.host)
-		time.Sleep(time.Second)
-		timed := r.host.phases.begin(time.Since(r.host.began))
-		time.Sleep(450 * time.Millisecond)
-		r.host.phases.end(timed, time.Since(r.host.began))
-		began := time.Now()
-		r.event(func(*mesh.Batch) { r.ask(&Request{Slot: "slot", Propose: true}, mesh.Ticket{To: nobody{}}) })
-		for _, want := range []bool{false, true} {
-			r.roundAfter(890 * time.Millisecond)
-			r.event(func(*mesh.Batch) {
-				if again := r.open.Get("slot").asked.After(began); again != want {
-					t.Errorf("after %v it has asked again: %t", time.Since(began), again)
-				}
-			})
-		}
-	})
 }
 
 func TestAReplicaThatIsCutOffBeginsNoBallotAndSaysSoOnce(t *testing.T) {

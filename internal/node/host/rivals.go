@@ -181,3 +181,20 @@ func (rs *rivals) abandon(slot string, node uint32) {
 		r.abandoned = true
 	}
 }
+
+// tellOvertaken follows another node's message. A higher ballot or a decision makes the replica drop the reply that waited
+// for its flush, and the round that is owed the reply may not hear that node. So its request is repeated for it.
+// The replica can answer that only with a rejection or the decision, and writes nothing.
+func (g *group) tellOvertaken(slot string, ballot paxos.Ballot, by uint32) {
+	now, _ := g.replica.Record(slot)
+	owner := g.replica.Holder(ballot.Seat)
+	if ballot == (paxos.Ballot{}) || ballot.Round >= paxos.SealRound || owner == by || !now.Decided && !ballot.Less(now.Promised) {
+		return
+	}
+	g.replica.Receive(&replica.Message{
+		Kind: replica.Prepare, From: owner, To: g.node.ID, Seat: ballot.Seat, Epoch: *g.replica.Epoch(), Slot: slot, Ballot: ballot,
+	})
+	if s := g.open.Get(slot); s != nil && owner == g.node.ID {
+		g.planLook(s, time.Now())
+	}
+}

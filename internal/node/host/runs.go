@@ -22,8 +22,8 @@ import (
 const (
 	// maxRunBytes is the size at which a run is sent, though its burst goes on.
 	maxRunBytes = 32 << 10
-	// runLasts is the longest that a run is kept, which is as long as a request waits at a replica.
-	runLasts   = 2 * mesh.Deadline
+	// runLasts is the longest that a run is kept.
+	runLasts   = requestLasts
 	sweepPause = runLasts / 4
 )
 
@@ -419,7 +419,7 @@ func (h *host) lookAtRun(out *mesh.Batch, run *openRun) {
 		return
 	}
 	mayWait := func(g *group) bool {
-		return g.canRunRound() && !g.isCutOff() && !g.linkBrokeWithin(waited) && (waited < mesh.Patience || g.mayBeQueued(waited))
+		return g.canRunRound() && !g.isCutOff() && !g.linkBrokeWithin(waited)
 	}
 	if len(staying) > 0 && !holds(staying[0], mayWait) {
 		h.leaveAll(out, staying)

@@ -1,10 +1,7 @@
 package host
 
 import (
-	"time"
-
 	"github.com/verdict-project/verdict/internal/core/paxos"
-	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
@@ -49,21 +46,4 @@ func (n *machine) wasOverloaded() bool {
 func (g *group) overrules(r rival) bool {
 	const lastRound = 2
 	return r.ballot.Round <= lastRound && g.node.replicas.Shuns(g.id, r.node)
-}
-
-// tellOvertaken follows a shunned node's message. A higher ballot or a decision makes the replica drop the reply that waited
-// for its flush, and the round that is owed the reply may not hear that node for long. So its request is repeated for it.
-// The replica can answer that only with a rejection or the decision, and writes nothing.
-func (g *group) tellOvertaken(slot string, ballot paxos.Ballot, by uint32) {
-	now, _ := g.replica.Record(slot)
-	owner := g.replica.Holder(ballot.Seat)
-	if ballot == (paxos.Ballot{}) || ballot.Round >= paxos.SealRound || owner == by || !now.Decided && !ballot.Less(now.Promised) {
-		return
-	}
-	g.replica.Receive(&replica.Message{
-		Kind: replica.Prepare, From: owner, To: g.node.ID, Seat: ballot.Seat, Epoch: *g.replica.Epoch(), Slot: slot, Ballot: ballot,
-	})
-	if s := g.open.Get(slot); s != nil && owner == g.node.ID {
-		g.planLook(s, time.Now())
-	}
 }
