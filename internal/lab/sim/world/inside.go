@@ -86,7 +86,7 @@ func (w *world) watch(function string, args ...any) (onReturn func()) {
 			state.RoundTrip, state.Silence = 2*w.setup.Latency, (*argument[net.Conn](args)).(*conn).silence()
 		}
 	case "lateness.add": // its last result says that the node is slow
-		if w.setup.Fickle && !w.mending && (int(time.Since(w.origin)/(700*time.Millisecond))+m.number)%4 == 0 {
+		if w.setup.Fickle && (int(time.Since(w.origin)/(700*time.Millisecond))+m.number)%4 == 0 {
 			after = func() { *args[len(args)-1].(*bool) = true }
 		}
 	case "standIns.raise": // its result is how long calls have asked for a turn
