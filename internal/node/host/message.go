@@ -167,7 +167,7 @@ func (g *group) receive(out *mesh.Batch, m *replica.Message) {
 		g.leaveRun(m.Slot)
 	}
 	g.noteRival(out, m)
-	if m.Kind == replica.Prepare || m.Kind == replica.Accept || m.Kind == replica.Decided {
+	if k := m.Kind; k == replica.Prepare || k == replica.Accept || k == replica.Decided || k == replica.Mark || k == replica.Void {
 		g.leaveRun(m.Slot)
 		was, _ := g.replica.Record(m.Slot)
 		defer g.tellOvertaken(m.Slot, was.Promised, m.From)

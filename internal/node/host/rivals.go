@@ -147,7 +147,29 @@ func (g *group) rivalAtWork(slot string) bool {
 	// A round trip this long is a faulty link and not distance. The rival's round would outlast the calls that
 	// wait for it, as it would over a link that keeps stalling.
 	inTime := g.node.Links.RoundTrip(r.node) < mesh.Patience*3/4 && !g.overrules(r)
-	return inTime && silence < RoundLasts && !g.node.replicas.Suspects(r.node) && !g.node.Links.BrokeWithin(r.node, silence)
+	return inTime && silence < RoundLasts && g.linkIsSound(r.node, silence) || g.node.Up(r.node) && g.standsBack(silence)
+}
+
+// linkIsSound reports whether a node is not suspected, and its connection has held for a while.
+func (g *group) linkIsSound(node uint32, while time.Duration) bool {
+	return !g.node.replicas.Suspects(node) && !g.node.Links.BrokeWithin(node, while)
+}
+
+// standsBack reports whether a replica that has waited a while should go on leaving a slot to the others, because it has
+// sound links to no majority. Its own links are then the likeliest reason why a rival seems unwell, and a ballot from here
+// would preempt a round that can end for one that cannot.
+// It waits longer than a replica with sound links would, so that such a replica goes first.
+func (g *group) standsBack(waited time.Duration) bool {
+	if waited >= RoundLasts+mesh.Patience {
+		return false
+	}
+	epoch, sound := g.replica.Epoch(), 0
+	for _, incarnation := range epoch[:epoch.Size()] {
+		if incarnation.Holder == g.node.ID || g.linkIsSound(incarnation.Holder, RoundLasts) {
+			sound++
+		}
+	}
+	return sound < paxos.Majority(epoch.Size())
 }
 
 // sendAbandoned tells the other seats to wait no longer for this replica's round.

@@ -3,11 +3,34 @@ package host
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 )
+
+func TestAReplicaWhoseOwnLinksFailLeavesARivalItsRoundUnlessThatIsDown(t *testing.T) {
+	for fault, strike := range map[string]func(*fakeLinks){
+		"late":   func(l *fakeLinks) { l.suspects = func(uint32) bool { return true } },
+		"broken": func(l *fakeLinks) { l.brokeWithin = func(uint32, time.Duration) bool { return true } },
+	} {
+		for _, down := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				r := newDistantReplica(t)
+				strike(r.fakeLinks())
+				r.fakeLinks().up = func(id uint32) bool { return !down || !r.isRival(id) }
+				r.hear(replica.Message{Kind: replica.Accept, Ballot: paxos.Ballot{Round: 1}})
+				if r.read(); down != (r.roundAfter(aLook) == 2) || down != (r.roundAfter(RoundLasts) == 2) {
+					t.Errorf("with all links %s, and the rival down: %t, it does the opposite", fault, down)
+				}
+				if r.roundAfter(mesh.Patience+aLook) != 2 {
+					t.Errorf("with all links %s, it waits for ever", fault)
+				}
+			})
+		}
+	}
+}
 
 func TestAProposalThatWaitedForARivalIsNotRefusedBecauseItsRecordLeftMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
