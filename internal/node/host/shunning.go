@@ -1,6 +1,8 @@
 package host
 
 import (
+	"time"
+
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/transport/peer"
