@@ -227,9 +227,7 @@ The rule that makes way for a crowd of handshakes has nothing to do with windows
 
 - **The sound set's p99 rises for a second or two at the thaw.** The callers of both sets share one process, which then sends its whole backlog. In two runs with 151 and 116 ms there, that process was itself late by up to 120 and 60 ms, so it is much of the cause.
 - **A freeze of 8 s still breaks promise 4 for a mix of callers that includes HTTP/1.1 with no bound on its pool:** 12,372 of 203,763 answers were late, in one run on a noisy machine. With `--pool 256`, `surge` passed three times of three, and `frozen-majority` twice of twice.
-- **A live connection still carries repeats,** once a majority has read the first and has had time to flush. A replica may ignore a request, as while it catches up, and does not say so.
 - **A link to a slow minority still drops** large messages that have waited a second, and anything beyond 8 MiB.
-- **Links that all stall pass for an overload,** which is a known issue. 0.3.0 lost 2 to 7% of its calls there.
 - Surges were measured only on nodes that share a core. The benchmark cannot offer three times what five whole cores decide.
 
 ## Hedges that came too slowly
@@ -242,3 +240,4 @@ We first blamed that budget, but it had held back only 5 of 127 slow calls. Hedg
 That alone did not end it: other seeds then failed, at about the same rate. Their traces showed two more waits. A call that two cut-off replicas held went to no third one, probably because those seemed stalled or the budget was spent; after a second it now does.
 And a node waited a second before it asked a second replica, since its own stalled rounds made the disks seem slow. It waits 500 ms again, as in 0.3.0, so slow disks get more hedges.
 With all three changes the 400 seeds pass. Every change shifts the seeds, so at about one failure in 400 that is weak evidence. The tail may still reach 2 s.
+[The cause was found later](giving-way.md), and the first two changes were taken back.
