@@ -37,6 +37,8 @@ To wait for every node's imports to end would let one dead node stop a restore, 
 A load has that map first, then reads the claims, and proposes whatever is claimed. A claim is of one of 16,384 classes of names. Whole groups would send 125 million slots through Paxos for one settled conflict,
 and single names would double what the segments cost. A seal claims all classes. Ten rounds of a real import against a real load did not hit the window, so the tests hold an import at that point instead.
 
+A command that is stopped leaves its last loads at a minority. The next run repeats them, so it must have the same tables, and any others are refused. An older backup would leave those slots open at the majority.
+
 Replicas do not copy from each other during the loading. Each would see its peers a table ahead, and fill that range by pages.
 
 ## Another number of groups

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/big"
 	"slices"
@@ -57,13 +58,15 @@ type tableLoad struct {
 func (r Restore) newTableLoad(ctx context.Context, report Report, layout *topology.Map) (*tableLoad, error) {
 	l := &tableLoad{Restore: r, report: report, layout: layout, omit: r.omitted(report), doubt: join(report.sound).PlainText, advanced: func() {}}
 	l.loads = newWindow(min(loadsPerNode*len(layout.Nodes), maxLoads))
-	if len(report.tables) == 0 {
+	if layout.Restore.TakesTables() && !strings.HasPrefix(layout.Restore.Loaded, markOf(report.tables)) {
+		return nil, errOtherTables
+	} else if len(report.tables) == 0 {
 		return l, nil
 	} else if err := layout.Needs(topology.TableLevel); err != nil {
 		return nil, fmt.Errorf("nothing was loaded, since nodes of an earlier release cannot take this backup's tables: %w", err)
 	}
 	var err error
-	l.name = report.tables[0].Tables.ID + " " + string(r.Undated)
+	l.name = markOf(report.tables) + " " + string(r.Undated)
 	l.before, err = r.Cluster.Loaded(ctx, l.name)
 	for _, reached := range l.before {
 		l.done += reached.Decisions
@@ -77,7 +80,19 @@ func (l *tableLoad) mark() string {
 	all := join(l.report.sound)
 	all.Sealed = nil
 	text, _ := json.Marshal([]any{l.name, all.additions, l.report.Conflicts, l.doubt}) // it was read from JSON
-	return fmt.Sprintf("%s/%.8x", topology.LoadingTables, sha256.Sum256(text))
+	return fmt.Sprintf("%s%.8x", markOf(l.report.tables), sha256.Sum256(text))
+}
+
+// An interrupted load may have reached only a minority. Were it never repeated, the others could decide its slots anew.
+var errOtherTables = errors.New("nothing was loaded, since an earlier run has loaded a part of other tables: finish that one, or restore into a new cluster")
+
+// markOf returns the beginning of the mark. It names each file, since two copies of an unfinished backup may go on differently.
+func markOf(tables []table) string {
+	sum := sha256.New()
+	for _, t := range tables {
+		sum.Write([]byte(t.Tables.ID + t.Data + "\n"))
+	}
+	return fmt.Sprintf("%s/%.8x/", topology.LoadingTables, sum.Sum(nil))
 }
 
 // lacking returns the groups that are not whole.

@@ -377,8 +377,6 @@ func (l *loading) loadTables(ctx context.Context, logs oncelog.LongLogs, kept fu
 		} else if err := t.awaitOthers(ctx); err != nil {
 			return err
 		}
-	} else if l.state.TakesTables() && len(l.report.tables) == 0 {
-		return errors.New("an earlier run has loaded some tables of another backup: finish that one, or restore into a new cluster")
 	}
 	if l.differing += t.differing; l.state.TakesTables() {
 		if err := l.save(ctx, topology.LoadingTables, ""); err != nil {

@@ -519,3 +519,29 @@ func TestABackupEndsOverALinkThatIsTooSlowForAllItsRequestsAtOnce(t *testing.T) 
 		}
 	})
 }
+
+// An interrupted load may have reached only a minority. If the next backup lacked that slot, a majority could decide it anew.
+func TestAnInterruptedRestoreGoesOnOnlyWithTheSameTables(t *testing.T) {
+	old := newTabled(1, 9)
+	f, another := old.backedUp(t), old.backedUp(t)
+	fork, _ := memFolder(t) // the same backup, whose table was read a second time
+	listed, err := f.List(t.Context(), "0")
+	must(t, err)
+	rewrite(t, f, fork, listed[0].Name, slices.Clone)
+	must(t, old.backup(fork).Run(t.Context()))
+	untabled, _ := memFolder(t)
+	old.fill(t, untabled, 1)
+
+	c := startTarget(t)
+	data := filesOf(t, f, dataSuffix)[0]
+	rewrite(t, f, f, data, func(b []byte) []byte { b[len(b)-1]++; return b })
+	_, err = c.restore(f, false)
+	c.expectNotWhole(err, ErrDamaged)
+	for _, other := range []Folder{another, fork, untabled} {
+		_, err = c.restore(other, false)
+		c.expectNotWhole(err, errOtherTables)
+	}
+	rewrite(t, f, f, data, func(b []byte) []byte { b[len(b)-1]--; return b })
+	_, err = c.restore(f, false)
+	must(t, err)
+}
