@@ -83,5 +83,7 @@ the requests now begin small, and follow their duration.
 
 ## What is left
 
+`--accept-damage` cannot repeat an interrupted load whose piece has been damaged since. A minority then holds those slots until the others copy them, and if it is cut off they can be decided anew. Nothing refuses that yet.
+
 Segments are still restored through Paxos. They are in no order, so as tables they would overlap everything. A backup that has run since the cluster was empty therefore gains nothing, and the manual says to begin a new one regularly.
 The command could do that by itself, with a second set of tables in the same folder. A resumed restore also still reads the segments that it has loaded, for their logs of `once`, though it does not parse them.
