@@ -11,7 +11,7 @@ But each packet of another node still woke the node, and so did the outbox's tim
 | Go's scheduler; its monitor thread | 15; 9 |
 | a flush, of which system calls | 52; 31 |
 | replicas and the host | 50 |
-| admission, forwarding, and the rest of a call | 21 |
+| the remainder, mostly admission and forwarding | 21 |
 | checkpoints, reads of tables, summaries, the collector, huge pages | 24 |
 | **in all** | **297** |
 
@@ -37,7 +37,18 @@ On a quiet AMD machine, with a core for each node, `switch --connections 3500 --
 | | after | 330, 300, 290 | 9.8, 9.1, 8.9 | 32.1, 24.3, 18.8 |
 
 **Rounds trade nearly 3 ms at the median for up to 30% of the processor.** Without them a node at this load is three quarters busy, and has little left when another dies.
-**With a forced gap they gain little, and the goal of 200 µs is missed.** That row took 190 to 220 on the shared Intel cores, from 245 to 255. Those cores were never idle, so a wake-up there costs less.
+**With a forced gap they gain little, and the goal of 200 µs is missed.** On the shared Intel cores that row fell from about 250 to 220. Those were never idle, which probably makes a wake-up cheaper.
+
+A second series, on another such machine, compared one build with itself without rounds and without the sync's hint (see below). No answer was wrong or late.
+
+| | | µs a decision | p50, ms | p99, ms |
+|---|---|---|---|---|
+| `switch --http frames --gap 2ms`, 10 s | without | 370, 330, 320 | 8.4, 7.0, 6.5 | 45, 30, 22 |
+| | with | 320, 310, 290 | 10.0, 9.4, 8.9 | 24, 42, 17 |
+| `switch-zone-down --go-client`, 12 s | without | 360, 350, 350 | 3.9, 3.2, 3.4 | 212, 96, 192 |
+| | with | 310, 300, 280 | 8.4, 7.7, 7.0 | 177, 79, 41 |
+| `peak --go-client`, which has no crowd | without | 1,160, 1,140, 1,130 | 1.26, 1.25, 1.20 | 2.4, 2.2, 2.1 |
+| | with | 1,160, 1,130, 1,120 | 1.24, 1.24, 1.17 | 2.7, 2.5, 2.0 |
 
 To time the changes apart, one build switched each on and off at random every 400 ms, and a regression gave their effects. All are with `--http frames --gap 2ms`, and each has an error of 3 to 7.
 
@@ -50,19 +61,19 @@ To time the changes apart, one build switched each on and off at random every 40
 | the program's text in huge pages | −11, −10 | −5 to +8 | removed; it takes 36 MB, and hides symbols from `perf` |
 | 0.5 ms of timer slack for Go's monitor thread | +5 | −8 to −26 | not kept: it needs a privilege |
 
-In place of the last, the log's sync tells the scheduler that it will wait (`pinned/sync_linux.go`). In one pair of runs on a slow, shared disk, the monitor then ran 0.23 times a decision in place of 0.57.
+In place of the last, the log's sync tells the scheduler that it will wait (`pinned/sync_linux.go`). In one pair of runs on a slow, shared disk, the monitor then ran 0.23 times a decision in place of 0.57. On `peak` above it gains nothing that can be told from noise.
 
 ## The tail of a crowd of Go clients
 
 **It is the generator's.** That needs four cores for 3,500 clients. Given three, it was itself 36 to 990 ms late at p99, with either build, and the nodes' p99 was about twice that. Given fifteen, it was under 1 ms late, and both builds met 20 ms in five runs of six.
-A trace showed no collection during such a stall. We did not find what begins one.
+On the shared machine, a trace showed no collection during one such stall. We did not find what begins one.
 
 Three changes make it cheaper, and were not timed apart. A client writes a lone call on the caller's goroutine. The generator uses its goroutines again, since growing their stacks took 8% of it. And it touches the room for its garbage beforehand.
 
 ## Flat out
 
 With `flat-random --go-client` on three nodes, the whole way of a call from the socket to the host and back was 17% of 20 µs, and not the third that an earlier count had given. Its dearest part was waiting for
-the memory of calls that had begun 16 ms before. Answers now prefetch their places and callers, 24 at a time, which took that step from 6.0% to 3.5%. A call still has its own lock, clock reading and counters, each under 0.5%.
+the memory of calls that had begun 16 ms before. Answers now prefetch their places and callers, 24 at a time, which took that step from 6.0% to 3.5%, in one profile each. A call still has its own lock, clock reading and counters, each under 0.5%.
 
 ## The packages' second hop
 
