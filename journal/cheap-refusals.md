@@ -51,3 +51,42 @@ We did not merge the destinations' lines into one. Calls are already let in by a
 A heap by deadline would let callers with short timeouts pass all others.
 
 The rule that makes way for a crowd of handshakes stays, since [it ended the late answers in `far-outage`](bugs/crowd-after-an-outage.md#every-run). A tenant's limiters were not touched.
+
+## The result
+
+The nodes of 0.3.0 and today's ran in turn three times on 32 cores, five scenes side by side, with mutual TLS and always under today's callers. In the surges five nodes share one core. The capacity is that of 2,048 callers.
+The load is 30% of it, then 3 s of the surge, then 30% again, and callers wait 2 s. Five runs of the six waited 27 to 102 core-seconds for their host's processors.
+
+| | 0.3.0 | now | goal |
+|---|---|---|---|
+| HTTP/2: capacity, thousand a second | 7.1; 10.4; 9.7 | 20.7; 22.9; 18.0 | |
+| decided at three times that, % | 20; 35; 53 | 73; 81; 71 | 90 |
+| at ten times | 40; 45; 20 | 51; 64; 64 | 60 |
+| calls are served again after three times, s | over 4; over 4; 3.0 | 0.5; 0.5; 1.1 | |
+| after ten times | over 4 | 2.3; 2.8; 2.4 | |
+| normal after either, s | over 4 | 2.8 to over 4 | 1 |
+| gRPC: capacity | 7.2; 10.1; 11.2 | 17.5; 25.0; 17.9 | |
+| decided at three times | 17; 38; 31 | 89; 62; 67 | 90 |
+| at ten times | 39; 50; 26 | 66; 67; 74 | 60 |
+| calls are served again after either, s | over 4 | 0.4 to 1.2 | |
+| normal after either | over 4 | 1.2 to over 4 | 1 |
+| Go client: capacity | 9.2; 13.7; 14.1 | 26.5; 28.6; 25.1 | |
+| decided at three times | 54; 68; 79 | 113; 108; 92 | 90 |
+| at ten times, with the benchmarks up to 0.6 s late | 112; 85; 68 | 100; 109; 121 | 60 |
+| normal after three times; after ten, s | 2.6 to over 4; 2.6 to 3.3 | 3.6 to over 4; 1.7 to 2.1 | 1 |
+| a freeze of 20 s, 400 Go clients, two cores for all nodes: late for promise 4 | 0; 0; 0 | 0; 0; 0 | 0 |
+| its p99 when healthy, and 7 s after the thaw, ms | 25 and 47; 21 and 24; 22 and 38 | 8 and 19; 7 and 9; 13 and 22 | twice |
+| `frozen-set`: the sound set's p99 before the freeze | 13; 9; 11 | 7; 5; 8 | |
+| its worst second during the freeze | 21; 25; 14 | 8; 5; 9 | twice |
+| in the second of the thaw | 79; 58; 104 | 29; 24; 230 | twice |
+
+*Served again* means that 99 calls in 100 get their decision, and *normal* that they get it within 100 ms, in every later tenth of a second. A healthy p99 is the median of three seconds.
+HTTP batches were measured before the last steps: 76 to 103% at three times and 44 to 57% at ten, with one worse run. Their caller keeps four under way and the backlog to itself.
+
+**What is missed, and why.**
+
+- HTTP/2 and gRPC stay below 90% at three times. Refusals take a tenth of the core, and the rest is as listed above.
+- At ten times, a refusal of 2.5 µs beside a decision of 45 allows either 60% or keeping up with the refusals, and not both. The nodes decide their 60%, and refuse the rest for 2 s more. Allowing 64 refusals for each request served did not help.
+- These nodes' p99 is 24 to 183 ms before any surge, so one stall ends *normal*. On a calmer machine HTTP/2 was normal 0.6 or 0.7 s after three times, in four runs of four.
+- The Go client refuses nothing, so its backlog fills the nodes until it has timed out. In two runs its median was still 0.7 and 1.2 s in the third second after three times the capacity. We have not found why.
+- The sound set's p99 still rises at the thaw, when the callers' one process sends its whole backlog.
