@@ -90,3 +90,4 @@ HTTP batches were measured before the last steps: 76 to 103% at three times and 
 - These nodes' p99 is 24 to 183 ms before any surge, so one stall ends *normal*. On a calmer machine HTTP/2 was normal 0.6 or 0.7 s after three times, in four runs of four.
 - The Go client refuses nothing, so its backlog fills the nodes until it has timed out. In two runs its median was still 0.7 and 1.2 s in the third second after three times the capacity. We have not found why.
 - The sound set's p99 still rises at the thaw, when the callers' one process sends its whole backlog.
+- A freeze of 8 s with callers in HTTP/1.1 that do not bound their pool was not measured again. Nothing here changes what its handshakes cost.
