@@ -68,3 +68,28 @@ A client also probed a node that was aside with reads that take a majority. It n
 
 In a copy of that scene, two of five nodes are stopped for 50 to 200 ms about every 0.6 s, under 1,000 Go clients and 2,000 slots a second. From the fourth second of the pauses on, each second's p99 was 14 to 38 ms before these changes, and 5 to 8 after. Healthy it is 4 to 10.
 That is one run each, on four cores of a shared machine. The changes were not measured one by one, and not yet on the fifteen machines.
+
+On a quiet machine of 32 cores, with 4,000 slots a second and a core for each node, both builds then ran in turn three times. The second also has other changes of the same hours, such as [a node's rounds](a-node-works-in-rounds.md).
+
+| each second's p99, ms | before | after |
+|---|---|---|
+| healthy | 3 to 5 | 6 to 7 |
+| the first two seconds of pauses | 17 to 21 | 27 to 39 |
+| from the seventh on | 9 to 15 | 6 to 8 |
+
+So the pauses now cost nothing once the nodes have stepped aside. But the healthy p99 of this crowd has doubled, and so has that of the first seconds. We did not find out which change did that.
+
+## Two goals that are still missed
+
+These ran beside each other in the same turns, through the Go client with mutual TLS. The script is on the branch `trial/links-measure`. Nothing was changed for either goal.
+
+| p99, ms, in three runs | healthy | worst second before | worst second after |
+|---|---|---|---|
+| the sound set at a thaw; the benchmark has 2 cores | 6 to 19 | 317; 215; 332 | 279; 200; 367 |
+| the same; it has 6 | 4 to 24 | 47; 45; 46 | 28; 28; 75 |
+| two of five nodes return after 8 s | 2 to 5 | 106; 17; 13 | 14; 11; 11 |
+| they return after 1 s | 2 to 5 | 62; 11; 11 | 15; 10; 12 |
+
+**Most of the sound set's delay is the benchmark's own.** With two cores it was itself late by 73 to 194 ms at its p99, and with six by 1 to 7. What is left is about four times the healthy p99, for two seconds. The callers of both sets still share one process there, and we did not separate them.
+
+**A return costs the same whether there is much to copy or little,** so copying sets only how long it lasts: two seconds in place of one. We had blamed the copying. What every start does is the likelier cause: it renews its incarnation in each group, and the others' messages wait for that flush. That was not measured by itself. The first run of the earlier build was disturbed.
