@@ -447,7 +447,21 @@ The change leaves a node fewer traces, and so is no easier. It has had a second 
 `TestNginxIsNotBehindAfterAnOutage`, `TestHAProxyIsNotBehindAfterARestart` and `TestAClientEarnsItsRetriesBackThoughABalancerGivesMostCallsToRefusingNodes` failed 5 times in 36 at idle priority on a full machine.
 Where the first two failed, the test's own loop had sent only a fifth to two fifths of its calls. With cores of their own, the last slow call ended 0.7 to 2.2 s after the cure, and the last retry that was held back was refused within 1.5 s. Both are owed only after 5 s.
 They now count time on a clock that stands still while the test is kept from the processor. The third also begins each call only once the last has arrived, since a driver that has stood still sends a burst.
-No limit has changed, but **a late answer on a starved machine no longer counts.** They then passed 36 times of 36 under a like load. This change has had no second reader.
+No limit has changed, but **a late answer on a starved machine no longer counts.** They then passed 36 times of 36 under a like load.
+
+A second reader has accepted this. The danger was that a storm of handshakes, which the first two look for, would itself stop the clock. But at ordinary priority the clock kept 98.8% of 3 s
+on a core that it shared with 16 busy loops, and 99.7% with 4 or none. So the limits are about 1% longer at most, unless the test is starved outright. The three were not run again with their old faults put back.
+
+## A leader's lease
+
+`leader.txtar` has a command that must note SIGTERM before it is killed, a tenth of the lease later. That lease is now 8 s in place of 3, so the shell has 800 ms in place of 300.
+A second reader found it as strict: the script sets no limit on any time there, and still demands the signal, the end of the children and exit code 4.
+
+## What the checker demands beside an absent seat
+
+`owesProgress` demanded a recovery from three disks of five beside any absent seat. Since `190649d4` it does so only beside two, and beside one it takes four. This is **less strict**, and a second reader found it needed:
+the recovery that it demanded decides a slot twice in `TestAFinishedMoveOutlastsTheFormerHoldersDiskBesideAnAbsentSeat`. It now matches `DisksNeeded`, and demands as much as ever wherever no seat is marked.
+Like the simulator's judge, it also demands nothing of a majority with a marked node that lacks its witnesses.
 
 ## Links that stall, and repeats
 
