@@ -35,3 +35,8 @@ at a mean of 20 to 100 ms against 6 to 12 elsewhere. Most of those took two phas
 **A dead zone was dear.** For five seconds the p99 was 1 to 2.1 s, and afterwards 150 to 700 ms. With two of five dead, every slow machine is part of every majority.
 
 The series took 14 core-hours.
+
+## The second series
+
+Since the first, a node that keeps pausing steps aside and stays there, clients remember that, and nothing is sent again over a live connection. One machine can only imitate stolen time, by stopping processes.
+So the question is whether that lowers the healthy p99 here, and whether the freezes still end.
