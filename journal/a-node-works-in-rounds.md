@@ -61,7 +61,7 @@ To time the changes apart, one build switched each on and off at random every 40
 | the program's text in huge pages | −11, −10 | −5 to +8 | removed; it takes 36 MB, and hides symbols from `perf` |
 | 0.5 ms of timer slack for Go's monitor thread | +5 | −8 to −26 | not kept: it needs a privilege |
 
-In place of the last, the log's sync tells the scheduler that it will wait (`pinned/sync_linux.go`). In one pair of runs on a slow, shared disk, the monitor then ran 0.23 times a decision in place of 0.57. On `peak` above it gains nothing that can be told from noise.
+In place of the last, we had the log's sync tell the scheduler that it would wait (`bbb3e904`). In one pair of runs on a slow, shared disk, the monitor then ran 0.23 times a decision in place of 0.57. On `peak` above it gained nothing that can be told from noise, and in another trial the monitor's share of a node rose from 0.8 to 6.4%. It needed two private functions of Go's runtime on the path that makes votes durable, so it was removed. The figures above were taken with it.
 
 ## The tail of a crowd of Go clients
 

@@ -49,11 +49,7 @@ func (d *Dir) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 }
 
 func (d *Dir) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
-	file, err := at(d, name, func(path string) (vfs.File, error) { return d.FS.OpenReadWrite(path, category, opts...) })
-	if err == nil && d.FS == machine { // any other has a SyncData of its own
-		file = withWaitingSync(file)
-	}
-	return file, err
+	return at(d, name, func(path string) (vfs.File, error) { return d.FS.OpenReadWrite(path, category, opts...) })
 }
 
 func (d *Dir) Rename(old, name string) error {
