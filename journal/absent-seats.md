@@ -1,5 +1,7 @@
 # Absent seats
 
+**This design was [withdrawn](#why-it-was-withdrawn) before any release.** The rule is still in the core and the model, but no node marks a seat. The rest of this entry describes it as it was built.
+
 ## The problem
 
 A rebooted replica cannot tell its disk from a snapshot, so a catch-up among rebooted disks [waits for every seat](bugs/waiting-after-reboots.md).
@@ -44,6 +46,30 @@ The same happened if e was marked between the notice and the claim, since the co
 
 A catch-up now needs four disks of five as before, unless two seats are absent. So one absent seat, one lost disk and a reboot of the rest wait, as they always did.
 `TestAFinishedMoveOutlastsTheFormerHoldersDiskBesideAnAbsentSeat` has both stories. No rung has them: they take five replicas, a move, two rollbacks and a third disk that is emptied.
+
+## Why it was withdrawn
+
+A third reading found another way to decide a slot twice. It needs only one machine of three to be put back, and every other disk stays whole.
+
+1. The seat of c is granted to f, which has copied a and b. It claims the seat, but is cut off before anybody hears of that.
+2. Now a and c mark b absent, and a snapshot of a is taken. Then c goes out of reach.
+3. Next b returns, with a and f as its witnesses. So f can copy a and b, and votes. They decide a slot.
+4. Then a is put back, and reaches only c. Neither knows of the claim or the return. They leave b out, and decide the slot again.
+
+At five replicas it takes two snapshots, beside one absent seat or two. With one, the move may begin long after the mark. The notice does not help, since nobody waits for a new holder while the old holder's disk is current.
+
+The argument needs two things. A catch-up that leaves a seat out copies every other *disk* of its epoch, and a return is on a majority of those very disks, so one that has not forgotten tells of it.
+But witnesses are counted by *seat*. A new holder answers for its seat from its claim on, and only the absent seat need share that claim with the machines that are put back. The two rules then vouch for each other:
+the return counts on the new holder, and the claim counts on the seat that has returned.
+
+| option | why, or why not |
+|---|---|
+| Mark no seat while one moves | The move may begin after the mark. |
+| Count a new holder as a witness only once it has voted or inherited | It stops these stories. But a new holder that is declared lost counts as a witness too, without any page. It also makes a return and a move wait for each other, and no proof covers it. |
+| **No node marks a seat** | Chosen. While no seat has ever left, the core's rules are those from before this design. A reboot beside a long-dead machine waits again, and a node that returns votes at once again. |
+
+The ladder missed it because `--absent` and `--move` both take the first seat, so its proof moves only the absent seat itself. To try again, mend the witnesses, prove a move of *another* seat, and use a new format of the map:
+a node of 0.4.0 would follow a mark by the unsafe rule. The nodes' part, the simulator's and their tests are in `ef7a890f`.
 
 ## What it gains
 

@@ -428,7 +428,8 @@ One of them now runs during that wait, cut off from the new holder so that this 
 
 ## Absent seats
 
-The first two are less strict than before. They follow [the price](absent-seats.md#the-price) of a mark, which `TestKnownIssueANodeThatWasLongAwayCompletesNoMajority` keeps as an expected failure.
+The first two were less strict than before, and were undone when [the design was withdrawn](absent-seats.md#why-it-was-withdrawn). The tests of marks on real processes, in an upgrade and in the simulator went with it.
+The expected failure `TestKnownIssueANodeThatWasLongAwayCompletesNoMajority` became `TestANodeThatWasAwayPastTheHealingTimeCompletesAMajority`, which must pass.
 
 | what changed | what still holds |
 |---|---|

@@ -239,8 +239,6 @@ type Node struct {
 	Spare       bool `json:"spare,omitempty"`
 	Away        bool `json:"away,omitempty"`
 	Maintenance bool `json:"maintenance,omitempty"`
-	// Absent counts the groups that have marked its seat absent, and so do not wait for it after a reboot.
-	Absent int `json:"groups_absent_from,omitempty"`
 	// Slow says in what the node is far slower than most, if it is.
 	Slow string `json:"slow,omitempty"`
 
@@ -358,7 +356,7 @@ func (a assessment) describe(n topology.Node) Node {
 // group assesses one group, and adds its replicas to their nodes' figures.
 func (a assessment) group(layout *topology.Map, id uint32) Group {
 	var g Group
-	var holders, absent []uint32
+	var holders []uint32
 	var voting paxos.Seats
 	mostInReach, bestInsight := 0, 0
 	for i, seat := range layout.Groups[id] {
@@ -366,7 +364,6 @@ func (a assessment) group(layout *topology.Map, id uint32) Group {
 			status, reaches := a.status(id, holder), 0
 			if status.State == diagnosis.Voting {
 				voting, reaches, mostInReach = voting.With(paxos.Seat(i)), status.Voters, max(mostInReach, status.Voters)
-				absent = append(absent, status.Absent...)
 			}
 			if insight := a.insight(status); insight > bestInsight {
 				g.Trouble, bestInsight = status.Trouble, insight
@@ -384,9 +381,7 @@ func (a assessment) group(layout *topology.Map, id uint32) Group {
 		g.Trouble = cure(g)
 	}
 	for i, holder := range holders {
-		if a.credit(a.nodes[holder], &g, g.Replicas[i]); slices.Contains(absent, holder) {
-			a.nodes[holder].Absent++
-		}
+		a.credit(a.nodes[holder], &g, g.Replicas[i])
 	}
 	return g
 }
@@ -487,7 +482,7 @@ func (o *Overview) summarise() string {
 	return "All is well: every replica votes."
 }
 
-// nameTheDown returns sentences to follow the summary, or nothing if no node is down, drained, lost or absent.
+// nameTheDown returns a sentence to follow the summary, or nothing if no node is down, drained or lost.
 func (o *Overview) nameTheDown() (text string) {
 	for _, state := range []NodeState{NodeDown, NodeDrained, NodeLost} {
 		var names []string
@@ -501,15 +496,6 @@ func (o *Overview) nameTheDown() (text string) {
 		} else if len(names) > 1 {
 			text += fmt.Sprintf(" Nodes %s are %s.", someOf(names), state)
 		}
-	}
-	var absent []string
-	for _, n := range o.Nodes {
-		if n.Absent > 0 && n.Absent >= n.Replicas {
-			absent = append(absent, n.Name)
-		}
-	}
-	if len(absent) > 0 {
-		text += fmt.Sprintf(" The seats of %s are marked absent, so no reboot waits for them.", someOf(absent))
 	}
 	return text
 }

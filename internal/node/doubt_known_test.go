@@ -4,14 +4,12 @@ package node_test
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/known"
 	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/node/diagnosis"
 )
 
 func TestKnownIssueAMajorityWaitsAfterReboots(t *testing.T) {
@@ -35,27 +33,6 @@ func TestKnownIssueAMajorityWaitsAfterReboots(t *testing.T) {
 			known.Issue(t, broken)
 		})
 	}
-}
-
-func TestKnownIssueANodeThatWasLongAwayCompletesNoMajority(t *testing.T) {
-	c := startHealing(t, 3)
-	c.stop(2)
-	c.eventually(func() error {
-		if slices.ContainsFunc(c.members[1].Replicas().Status().Replicas, func(s diagnosis.ReplicaStatus) bool { return len(s.Absent) == 0 }) {
-			return errors.New("a group has yet to mark the seat")
-		}
-		return nil
-	})
-	c.stop(0)
-	c.start(2)
-	time.Sleep(history.Settling + history.Patience)
-	var broken error
-	if got := c.do(1, propose("fresh", "key", "value")); got.Outcome != node.Won {
-		broken = errors.New("a majority has been up for seven seconds, and refuses: " + got.Reason)
-	}
-	c.start(0)
-	c.challenge(2, "slot/", 40)
-	known.Issue(t, broken)
 }
 
 // A fifth whose store has not opened cannot be copied, and so is as good as away.

@@ -229,3 +229,16 @@ func TestAChangeThatStallsAcrossAnUpgradeIsHealed(t *testing.T) {
 	c.declareLost(3)
 	c.hasSeats(0, 3, false)
 }
+
+// No node may mark a seat absent, since the core's rule for its return is unsafe beside a move (journal/absent-seats.md).
+// A marked seat would not vote here, for want of witnesses.
+func TestANodeThatWasAwayPastTheHealingTimeCompletesAMajority(t *testing.T) {
+	c := startHealing(t, 3)
+	c.stop(2)
+	time.Sleep(3 * time.Second)
+	c.stop(0)
+	c.start(2)
+	c.ready(2)
+	c.decide(1, "fresh/", 40)
+	c.challenge(2, "slot/", 40)
+}

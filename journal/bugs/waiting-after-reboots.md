@@ -16,7 +16,7 @@ The judge of faults owes no answer while two or more have rebooted and the fifth
 fifth is back, with or without its disk, or when three say that they vote. In simulated runs with synced rollback counters it no longer
 excuses a reboot at all. The scene `blackout` now brings the fifth back, once with its disk and once without.
 
-**Cost.** Availability: after two reboots with another node away, the group decides nothing until one of the cures. [Absent seats](../absent-seats.md) later ended that wait for a node that has long been down.
+**Cost.** Availability: after two reboots with another node away, the group decides nothing until one of the cures.
 
 ## Why no protocol can do better
 

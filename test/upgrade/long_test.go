@@ -17,7 +17,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
 
@@ -61,9 +60,6 @@ func TestEveryReleaseIsUpgradedInPlace(t *testing.T) {
 		} else {
 			t.Run("one node at a time", func(t *testing.T) { upgradeInTurn(t, binary, release) })
 			t.Run("one node at a time under load", func(t *testing.T) { upgradeInTurnUnderLoad(t, binary) })
-		}
-		if release == "b3510931" {
-			t.Run("beside a dead node", func(t *testing.T) { upgradeBesideADeadNode(t, binary) })
 		}
 		t.Run("old callers", func(t *testing.T) { keepOldCallers(t, binary) })
 	})
@@ -154,38 +150,6 @@ func upgradeInTurn(t *testing.T, binary, release string) {
 	c.end(syscall.SIGTERM, "abc")
 	c.expectUpgrade()
 	c.expectBooks()
-}
-
-// upgradeBesideADeadNode requires that no seat is marked absent while a node may come back with a release that knows no mark.
-func upgradeBesideADeadNode(t *testing.T, binary string) {
-	c := newCluster(t, binary)
-	c.found(false, "--heal-after", "1s")
-	c.end(syscall.SIGTERM, "abc")
-	c.binary = localtest.Binary(t)
-	c.start("ab")
-	c.awaitReady("ab")
-	c.win("", "without-c", "k", "v")
-	time.Sleep(4 * time.Second) // twice what a mark would take
-
-	c.end(syscall.SIGKILL, "a")
-	c.binary = binary
-	c.start("c")
-	c.awaitReady("bc")
-	c.win("", "with-the-old-c", "k", "v")
-
-	c.end(syscall.SIGTERM, "c")
-	c.binary = localtest.Binary(t)
-	c.start("ac")
-	c.until("the map has the new format", func() bool { return c.hasLevel('b') })
-	c.end(syscall.SIGKILL, "c")
-	c.until("c is absent", func() bool { out, _ := c.try('b', "status"); return strings.Contains(out, "marked absent") })
-	c.end(syscall.SIGTERM, "ab")
-	c.expectUpgrade()
-}
-
-func (c *cluster) hasLevel(at rune) bool {
-	_, text := c.ask(at, "GET", "/v1/cluster", answer{})
-	return strings.Contains(text, fmt.Sprint("format: ", topology.Level))
 }
 
 func (c *cluster) diskFormat() string {

@@ -18,8 +18,6 @@ const (
 	Level = 5
 	// StandInLevel brought the turns by which a group passes over a seat, in headers, pages and ballots.
 	StandInLevel = 5
-	// AbsenceLevel brought the marks of absent seats, in epochs.
-	AbsenceLevel = 5
 	// ChainLevel brought the slots of chains, which an earlier node would send to other groups, and leave out of exports.
 	ChainLevel = 5
 	// TableLevel brought the reading of tables for a backup, and their loading for a restore.

@@ -84,18 +84,6 @@ func (r *Record) Recovered(node int) {
 	}
 }
 
-// Marked records the nodes, a bit for each, whose seats some replica now has as not present. They vote only once they have witnesses.
-func (r *Record) Marked(nodes uint64) { r.stateLog.amend(func(s *situation) { s.marked = nodes }) }
-
-// ExpectAbsent records that some nodes have been away for so long that no reboot may wait for them, until a fault names them.
-func (r *Record) ExpectAbsent(nodes []int) {
-	r.stateLog.amend(func(s *situation) {
-		for _, node := range nodes {
-			s.absent |= 1 << node
-		}
-	})
-}
-
 // AllowSlowCopies lifts the deadlines for catching up. They are claims about the nodes as they are
 // shipped, and a run that shrinks their pages and logs makes each copy take many more round trips.
 func (r *Record) AllowSlowCopies() { r.stateLog.slowCopies = true }

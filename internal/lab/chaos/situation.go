@@ -54,8 +54,6 @@ type situation struct {
 	damaged uint64
 	// replaced has one for each node whose seats all go to one new node.
 	replaced uint64
-	// marked has one for each node whose seat some replica has as not present, and absent one for each that is owed that mark.
-	marked, absent uint64
 	// orImpaired lets impaired nodes and links count towards a majority.
 	orImpaired bool
 	// countersLast says that the rollback counters are synced, so a reboot casts no doubt on a disk.
@@ -82,9 +80,6 @@ func (s situation) after(f workload.Fault) situation {
 			next.leaving |= 1 << i
 		} else if next.faults[i].Process == local.Down {
 			next.leaving &^= 1 << i
-		}
-		if f.Do != "kill" && f.Do != "reboot" && f.Do != "power-loss" {
-			next.absent &^= 1 << i // it may be on its way back
 		}
 		switch f.Do {
 		case "replace":
@@ -175,7 +170,6 @@ func (s situation) connected(a, b int) bool {
 // are connected to each other and to that node. few must be no more nodes than a group can do without, so that
 // each of the holders' groups has a majority. A seat that is changing hands counts as that of the node that
 // joins or leaves. If there is one node more than a majority, rebooted nodes count too, unless they are held back.
-// They also count if only absent nodes are left out. A marked node counts only beside a majority of others, which are its witnesses.
 func (s situation) served(client int, holders, few []int) bool {
 	needed := func(node int) bool {
 		newHolderStandsForIt := s.orImpaired && s.replaced>>node&1 == 1
@@ -185,11 +179,8 @@ func (s situation) served(client int, holders, few []int) bool {
 		return false
 	}
 	worst := sound
-	if len(few) < s.tolerance && !s.holdsBack(holders, few) || s.areAbsent(few) {
+	if len(few) < s.tolerance && !s.holdsBack(holders, few) {
 		worst = rebooted
-	}
-	if returning := slices.DeleteFunc(slices.Clone(holders), func(node int) bool { return !needed(node) || s.marked>>node&1 == 0 }); len(returning) > 0 && len(few)+len(returning) > s.tolerance {
-		return false
 	}
 	for i, a := range holders {
 		if !needed(a) {
@@ -205,11 +196,6 @@ func (s situation) served(client int, holders, few []int) bool {
 		}
 	}
 	return true
-}
-
-// areAbsent reports whether there are any such nodes, and no catch-up may wait for them.
-func (s situation) areAbsent(nodes []int) bool {
-	return len(nodes) > 0 && !slices.ContainsFunc(nodes, func(node int) bool { return s.absent>>node&1 == 0 })
 }
 
 // holdsBack reports whether one of a few nodes keeps the other holders from voting, as docs/failures.md describes

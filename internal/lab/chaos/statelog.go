@@ -97,15 +97,6 @@ func (c *stateLog) recovered(node, version int) {
 	c.periods = append(c.periods, next)
 }
 
-// amend begins a period that differs from the last in something other than a fault.
-func (c *stateLog) amend(change func(*situation)) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	next := c.last().latest()
-	change(&next)
-	c.periods = append(c.periods, period{c.now(), []situation{next}})
-}
-
 func (c *stateLog) hostStall(span history.Span) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -89,13 +89,12 @@ type source struct {
 	standing    replica.Standing
 	unwitnessed bool
 	withheld    bool
-	away        bool // its seat is not present
 	inheriting  bool // it has claimed the seat from an earlier holder, and has yet to vote
 	// succession says what a new holder has inherited.
 	succession replica.Succession
 }
 
-func (s *source) voting() bool { return s.joined && s.standing == replica.Current && !s.away }
+func (s *source) voting() bool { return s.joined && s.standing == replica.Current }
 
 func (s *source) lost() bool { return !s.joined || s.standing == replica.Behind }
 
@@ -440,7 +439,6 @@ func (g *Group) noteSource(s *source, m *replica.Message, now time.Time) {
 	voted, page := s.voting(), m.Page
 	s.heard, s.joined, s.standing, s.withheld = now, page.Joined, page.Standing, m.Withheld()
 	s.inheriting, s.succession, s.unwitnessed = page.Inheriting, page.Succession, page.Unwitnessed
-	s.away = m.Epoch.Away().Has(m.Seat)
 	if !voted && s.voting() {
 		g.owner.SolicitAgain() // it has dropped what it was asked until now
 	}

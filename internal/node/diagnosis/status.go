@@ -75,8 +75,6 @@ const (
 	Behind  ReplicaState = "behind"  // its disk is old, damaged or new to the seat
 	Retired ReplicaState = "retired" // its seat has passed to another node
 	Parked  ReplicaState = "parked"  // its node is drained
-	// Returning: its seat was marked absent, and too few of the others have heard that it is back.
-	Returning ReplicaState = "returning"
 	// Recovering: it is merging its group's survivors, at the first start after 'verdict recover'.
 	Recovering ReplicaState = "recovering"
 )
@@ -101,8 +99,6 @@ type ReplicaStatus struct {
 	Trouble string `json:"trouble,omitempty"`
 	// InDoubt is set while the group has stopped because rebooted disks cannot be compared with one that is missing.
 	InDoubt bool `json:"in_doubt,omitempty"`
-	// Absent has the ids of the nodes whose seats are marked absent, so that no catch-up waits for them.
-	Absent []uint32 `json:"absent,omitempty"`
 
 	Durable bool `json:"-"` // it would vote after a crash too
 	// Stopped is set if it has heard from every seat in reach, and too few of them vote.
@@ -126,17 +122,12 @@ func (g *Group) Status(diskFull bool) ReplicaStatus {
 		Unclaimed: g.Unclaimed(), Conflicts: g.disk.Conflicts(),
 	}
 	saved, evidence := g.disk.Saved()
-	s.Durable = saved.Term == header.Term && saved.Unmerged == "" && !saved.Epoch.Away().Has(saved.Seat) && stateOf(saved.Joined, max(saved.Standing, evidence)) == Voting
-	for seat, incarnation := range header.Epoch[:header.Epoch.Size()] {
-		if header.Epoch.At(replica.Absent).Has(paxos.Seat(seat)) {
-			s.Absent = append(s.Absent, incarnation.Holder)
-		}
-	}
+	s.Durable = saved.Term == header.Term && saved.Unmerged == "" && stateOf(saved.Joined, max(saved.Standing, evidence)) == Voting
 	s.Stopped = s.Voters < paxos.Majority(header.Epoch.Size()) && g.heardAllInReach()
 	if s.State == Recovering {
 		s.Trouble = g.explainRecovering()
 	} else if majority := paxos.Majority(header.Epoch.Size()); s.Voters < majority {
-		missing := g.missing(reach)
+		missing := g.missing()
 		s.Trouble, s.InDoubt = g.explain(reach, missing), inDoubt(reach, missing, header.Epoch.Size())
 	} else if s.State == Parked {
 		s.Trouble = ErrDrained.Error()
@@ -184,15 +175,7 @@ func (g *Group) State() ReplicaState {
 		return Parked
 	}
 	header := g.replica.Header()
-	return g.unlessAway(header.Seat, stateOf(header.Joined, header.Standing))
-}
-
-// unlessAway returns the state of a replica, given the one that its disk alone would give it.
-func (g *Group) unlessAway(seat paxos.Seat, state ReplicaState) ReplicaState {
-	if g.replica.Epoch().Away().Has(seat) && (state == Voting || state == Unknown || state == entitled) {
-		return Returning
-	}
-	return state
+	return stateOf(header.Joined, header.Standing)
 }
 
 func stateOf(joined bool, standing replica.Standing) ReplicaState {

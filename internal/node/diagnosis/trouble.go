@@ -75,7 +75,6 @@ func (g *Group) census() census {
 			state = abstaining
 		}
 		holder, _ := layout.Node(incarnation.Holder)
-		state = g.unlessAway(paxos.Seat(seat), state)
 		reach[state] = append(reach[state], holder.Address)
 		if names := g.node.AlsoInDoubt(succession, incarnation.Holder); state == Unknown && inheriting && len(names) > 0 {
 			reach[suspects] = append(reach[suspects], holder.Address+" (or of "+strings.Join(names, " or ")+", whose seat it is taking over)")
@@ -163,18 +162,11 @@ type missing struct {
 	lingering []string
 	// A replica which cannot vote has yet to copy these to their end.
 	inReach []string
-	// excused is set if some seat is absent, and enough disks are in reach to do without it.
-	excused bool
 }
 
-func (g *Group) missing(c census) (m missing) {
+func (g *Group) missing() (m missing) {
 	header := g.replica.Header()
-	absent := header.Epoch.At(replica.Absent)
-	m.excused = absent != 0 && c.current()+len(c[Unknown]) >= header.Epoch.DisksNeeded()
 	for seat := range paxos.Seat(header.Epoch.Size()) {
-		if m.excused && absent.Has(seat) {
-			continue
-		}
 		for _, node := range slices.Compact([]uint32{header.Epoch[seat].Holder, g.lastClaimant(seat), g.mayHaveClaimed(seat)}) {
 			switch name := g.node.NameOf(node); {
 			case node == 0 || g.node.IsLost(node):
@@ -245,7 +237,7 @@ func cures(c census, m missing, size int) string {
 		text += " Start " + commas(m.lingering) + " once more on its own disk, though it has been removed."
 	} else if len(m.removed) > 0 {
 		text += " The seat of " + commas(m.removed) + " has been given to another node since, so that wait may never end."
-	} else if c.current()+len(c[Unknown]) > majority || m.excused {
+	} else if c.current()+len(c[Unknown]) > majority {
 		text += " If its disk is lost for good, start " + commas(awaited) + " on an empty disk, or give it up with 'verdict node lost " + strings.Join(awaited, " ") + "'."
 	}
 	enough, next := slices.Concat(c[vouches], c[lateVouches])[:majority-c.current()], " Or"
@@ -287,11 +279,6 @@ func (g *Group) explain(c census, m missing) string {
 		return text + "; finish the reboot of " + commas(m.drained) + ", or undo the drain with 'verdict node undrain " + strings.Join(m.drained, " ") + "'"
 	case inDoubt(c, m, size):
 		return text + "; " + cures(c, m, size)
-	case len(c[Returning]) > 0 && voting+unknown+len(c[Returning]) >= majority && len(m.away)+len(m.stuck) > 0:
-		others := slices.Concat(m.away, m.stuck)
-		return text + fmt.Sprintf("; the seat of %s was marked absent, and votes again once %d replicas that were not have stored that it is back. "+
-			"Start, reconnect or mend %s. If a disk is lost for good, start its node on an empty disk, or give it up with 'verdict node lost'",
-			commas(c[Returning]), majority, commas(others))
 	case len(m.inReach) > 0 && (len(c[Behind])+len(c[Blank]) == 0 || c.allowsCatchUp(majority)):
 		return text + "; this replica is catching up, and has yet to copy all that is on " + commas(m.inReach) +
 			". It waits for any node in reach, so mend one whose disk has hung or is full, or else stop it and look here again"
@@ -302,7 +289,7 @@ func (g *Group) explain(c census, m missing) string {
 		return text + fmt.Sprintf("; %d have lost their disks or run on copies, so decisions may be lost too. "+
 			"A disk that was put back to a snapshot counts as lost. Check their --data, and that their volumes are mounted. Copies of nodes that have stayed stopped since lack nothing, as after a move to new disks. "+
 			"If no current disk can be brought back, %s", len(lost), adviseRecovery)
-	case voting >= majority, voting+unknown > majority, m.excused:
+	case voting >= majority, voting+unknown > majority:
 		return text + "; the others are catching up"
 	case unknown > 0 && voting+unknown == majority && voting+unknown+len(lost) == size:
 		return text + fmt.Sprintf("; the disk of %s may have been rolled back, and too many others were lost to tell. "+

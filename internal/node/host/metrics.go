@@ -71,7 +71,7 @@ func (statusCollector) Describe(out chan<- *prometheus.Desc) {
 
 func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	status := c.replicas.Status()
-	states := map[diagnosis.ReplicaState]float64{diagnosis.Voting: 0, diagnosis.Blank: 0, diagnosis.Unknown: 0, diagnosis.Behind: 0, diagnosis.Retired: 0, diagnosis.Recovering: 0, diagnosis.Parked: 0, diagnosis.Returning: 0}
+	states := map[diagnosis.ReplicaState]float64{diagnosis.Voting: 0, diagnosis.Blank: 0, diagnosis.Unknown: 0, diagnosis.Behind: 0, diagnosis.Retired: 0, diagnosis.Recovering: 0, diagnosis.Parked: 0}
 	var troubled, repairing, records, conflicts float64
 	for _, s := range status.Replicas {
 		states[s.State]++

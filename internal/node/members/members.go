@@ -6,7 +6,6 @@
 //   - survey.go: how far each replica has come
 //   - plan.go: learners are chosen among the nodes that answer, and healing's at a limited rate
 //   - watch.go, healer.go, healing.go: nodes that are down are noticed, lose their seats, and the status says so
-//   - absences.go: groups stop waiting for the disks of those nodes
 //   - regroup.go: groups that many changes have scattered are brought together again
 //
 // Each version of the map is decided in a slot of its own, so it has one content however many nodes propose one.
@@ -40,7 +39,6 @@ func New(m *mesh.Mesh, keeper *gossip.Keeper, replicas *host.Replicas) *Changer 
 	c := &Changer{mesh: m, maps: keeper, replicas: replicas, replan: make(chan struct{}, 1)}
 	c.healer.wake, c.healer.noticed = make(chan struct{}, 1), map[uint32]bool{}
 	m.RPC.Handle(topicNotice, c.hearNotice)
-	m.RPC.Handle(topicMissed, c.answerMissed)
 	m.RPC.Handle(topicLevel, answerLevel)
 	m.RPC.Handle(topicRoom, c.answerRoom)
 	m.RPC.Handle(topicStages, c.answerStages)

@@ -32,7 +32,6 @@ func (c *Changer) Run(ctx context.Context) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() { c.watch(ctx) })
-	watching.Go(func() { c.markAbsences(ctx) })
 	watching.Go(func() { c.raiseLevel(ctx) })
 
 	var s steward

@@ -28,7 +28,9 @@ func (a action) die() {
 			return
 		}
 	}
-	a.healSoon()
+	c := &change{request: topology.ChangeRequest{HealAfter: topology.HealAfter(pick(a.r, 1, 1, 3) * int(time.Second))}, heals: true}
+	a.changes, a.reseated = append(a.changes, c), true
+	a.keepAsking(c)
 	a.say(dead, "die")
 	a.strike("add", dead...) // its seats change hands, as those of a new node do
 	if a.killAll(dead); !whole {
@@ -44,15 +46,6 @@ func (a action) die() {
 	if healed && a.layout.Regroup() != nil {
 		a.strikeAtRegrouping()
 	}
-}
-
-// healSoon has the cluster heal within seconds, for the rest of the round, and returns that time.
-func (a action) healSoon() time.Duration {
-	after := pick(a.r, time.Second, time.Second, 3*time.Second)
-	c := &change{request: topology.ChangeRequest{HealAfter: topology.HealAfter(after)}, heals: true}
-	a.changes, a.reseated = append(a.changes, c), true
-	a.keepAsking(c)
-	return after
 }
 
 // strikeAtRegrouping waits for the stewards to begin a batch by themselves, and has a fault strike in one of its moves.
@@ -71,7 +64,7 @@ func (w *world) healing() bool {
 // healingHasEnded has the cluster heal slowly again once every node is back, and reports whether that is so.
 func (w *world) healingHasEnded(c *change) bool {
 	layout, err := w.admin().CurrentMap(context.Background())
-	if err != nil || w.outlasting || slices.ContainsFunc(layout.Nodes, func(n topology.Node) bool { return !n.Leaving && (n.Away || !running(w.machines[n.ID-1])) }) {
+	if err != nil || slices.ContainsFunc(layout.Nodes, func(n topology.Node) bool { return !n.Leaving && (n.Away || !running(w.machines[n.ID-1])) }) {
 		c.trouble = "a node is still away"
 		return false
 	}

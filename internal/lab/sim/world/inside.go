@@ -184,7 +184,7 @@ func (w *world) replicaStarts(s *shadow, cfg replica.Config, saved replica.Heade
 		w.judge(history.Remembers, saved.Joined && (standing != replica.Behind || old.header.Standing == replica.Behind || m.harm.moved || m.wentBack), "",
 			"node %s has lost nothing, and yet starts group %d as %v, with the header %+v", m.name, s.group, standing, saved)
 		for seat, incarnation := range old.header.Epoch {
-			w.judge(history.Remembers, !saved.Epoch[seat].Less(incarnation) && saved.Epoch[seat].Presence >= incarnation.Presence, "", "node %s starts group %d in epoch %v, and had flushed %v", m.name, s.group, saved.Epoch, old.header.Epoch)
+			w.judge(history.Remembers, !saved.Epoch[seat].Less(incarnation), "", "node %s starts group %d in epoch %v, and had flushed %v", m.name, s.group, saved.Epoch, old.header.Epoch)
 		}
 	}
 	if s.takeMarkers(cfg.Markers); remembers && old.markers != nil {
@@ -325,7 +325,6 @@ func (w *world) flushEnds(s *shadow) {
 		if s.header = *h; h.Joined && h.Standing == replica.Current && !s.forgot.IsZero() {
 			w.caughtUp(s)
 		}
-		w.noteMarks()
 	}
 	s.flushing = replica.Batch{}
 }

@@ -7,7 +7,6 @@
 //   - faults.go, operator.go: doing them, and mending them
 //   - members.go: changes of members, and the faults that are aimed at them
 //   - upkeep.go: drains with reboots, and machines that are declared lost
-//   - absences.go: seats that are marked absent, and the reboots and returns that follow
 //   - beyond.go: faults that are not survived, and the splits that they leave
 //   - sources.go: a node dies while another copies from it
 //   - spares.go: two machines under one node's name
@@ -142,8 +141,6 @@ type world struct {
 	books          closings
 	busy           int           // callers that have not ended
 	skippedAHolder bool          // in this round, a seat has moved on from a new holder that had not voted
-	outlasting     bool          // a step needs the cluster to go on healing within seconds
-	marked         uint64        // as the judge was last told: see noteMarks
 	reseated       bool          // a change of members has been asked for
 	rehomed        bool          // or one of home rules
 	rehoming       int           // changes of home rules that have not ended

@@ -186,10 +186,6 @@ func (w *world) awaitReady() bool {
 			if why != "" && needsWord && w.mayVouchFor(m) {
 				w.vouchFor(m)
 			}
-			if lost := those(w.machines, gone); len(lost) > 0 && strings.Contains(why, "was marked absent") && strings.Contains(why, "verdict node lost") {
-				w.result.Faults["cure-by-lost-witness"]++
-				w.upkeep(admin.DeclareLost, lost) // a seat that returns needs them as witnesses
-			}
 		}
 		if w.endChanges() {
 			trouble = "the changes of members have only just ended"

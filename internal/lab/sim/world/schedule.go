@@ -36,7 +36,7 @@ const (
 
 // rareVerbs make cases that independent faults reach in one seed of a thousand or fewer. Each is the only step of a
 // further round, with which one seed in 16 begins.
-var rareVerbs = []verb{{do: action.loseSource}, {do: last(action.damageAll)}, {do: action.forgetInTurn}, {do: last(action.rollBackMajority)}, {do: action.outlastLogs}, {do: action.outlastHealing}}
+var rareVerbs = []verb{{do: action.loseSource}, {do: last(action.damageAll)}, {do: action.forgetInTurn}, {do: last(action.rollBackMajority)}, {do: action.outlastLogs}}
 
 func drawSchedule(s setup) (rounds [][]step) {
 	r := hook.Random("schedule")
@@ -77,7 +77,7 @@ func drawSchedule(s setup) (rounds [][]step) {
 func changesMembers(rounds [][]step) bool {
 	code := func(do func(action)) uintptr { return reflect.ValueOf(do).Pointer() }
 	return slices.ContainsFunc(slices.Concat(rounds...), func(s step) bool {
-		changers := []func(action){action.changeMembers, action.replaceMany, action.useSpare, action.die, action.outlastHealing, action.applyList, action.loseMachine}
+		changers := []func(action){action.changeMembers, action.replaceMany, action.useSpare, action.die, action.applyList, action.loseMachine}
 		return slices.ContainsFunc(changers, func(do func(action)) bool { return code(do) == code(s.verb.do) })
 	})
 }
