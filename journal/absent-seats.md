@@ -1,6 +1,6 @@
 # Absent seats
 
-**This design was [withdrawn](#why-it-was-withdrawn) before any release.** The rule is still in the core and the model, but no node marks a seat. The rest of this entry describes it as it was built.
+**This design was [withdrawn](#why-it-was-withdrawn) before any release.** Its code, rungs and tests are in `ef7a890f`. The rest of this entry describes it as it was built.
 
 ## The problem
 
@@ -9,7 +9,7 @@ One machine that had been dead for a week therefore turned the next reboot of a 
 Healing did not help where there was no spare. That broke promise 4 with default settings, and with no fault but honest ones.
 
 While the dead machine's group still votes, though, it can make sure that it will never need that disk. The rule and its argument are at the top of
-[absence.go](../internal/core/replica/absence.go): a seat goes from *present* to *leaving*, *absent*, *returning* and *present* again.
+absence.go: a seat goes from *present* to *leaving*, *absent*, *returning* and *present* again.
 
 ## Options
 
@@ -66,10 +66,10 @@ the return counts on the new holder, and the claim counts on the seat that has r
 |---|---|
 | Mark no seat while one moves | The move may begin after the mark. |
 | Count a new holder as a witness only once it has voted or inherited | It stops these stories. But a new holder that is declared lost counts as a witness too, without any page. It also makes a return and a move wait for each other, and no proof covers it. |
-| **No node marks a seat** | Chosen. While no seat has ever left, the core's rules are those from before this design. A reboot beside a long-dead machine waits again, and a node that returns votes at once again. |
+| Keep the rule in the core, and let no node mark a seat | It would be dead code with a known flaw. |
+| **Remove it** | Chosen. A reboot beside a long-dead machine waits again, and a node that returns votes at once again. |
 
-The ladder missed it because `--absent` and `--move` both take the first seat, so its proof moves only the absent seat itself. To try again, mend the witnesses, prove a move of *another* seat, and use a new format of the map:
-a node of 0.4.0 would follow a mark by the unsafe rule. The nodes' part, the simulator's and their tests are in `ef7a890f`.
+The ladder missed it because `--absent` and `--move` both take the first seat, so its proof moves only the absent seat itself. To try again, first have the checker find both double decisions by moving *another* seat, and then mend the witnesses.
 
 ## What it gains
 

@@ -428,15 +428,7 @@ One of them now runs during that wait, cut off from the new holder so that this 
 
 ## Absent seats
 
-The first two were less strict than before, and were undone when [the design was withdrawn](absent-seats.md#why-it-was-withdrawn). The tests of marks on real processes, in an upgrade and in the simulator went with it.
-The expected failure `TestKnownIssueANodeThatWasLongAwayCompletesNoMajority` became `TestANodeThatWasAwayPastTheHealingTimeCompletesAMajority`, which must pass.
-
-| what changed | what still holds |
-|---|---|
-| The simulator's judge demands no answer of a majority that needs a marked node and lacks its witnesses. A node counts as marked if it is so in any group. | A mark in a round that has not shortened the healing time is itself a violation. Every node must vote again at the round's end. The judge now also demands answers after reboots beside absent seats. |
-| The simulated operator runs `node lost` for a witness that is gone for good. | It does so only when a node's refusal names that cure, and only for a machine that never returns. |
-| The test that every field has a tag clears `Presence` in a `Succession`. | The core stores only bare incarnations there. The field is still tested in every epoch. |
-| The ladder's test of pairs lists `absences` and `absent` as apart. | No older pair is dropped. The two meet other faults only in their own rungs. |
+While [that design](absent-seats.md) stood, the simulator's judge excused a node that lacked witnesses, and the model demanded less progress. Both went with it, as did its own tests.
 
 ## The audit's snapshots
 
@@ -471,3 +463,8 @@ A first stall cannot be told from a freeze, and a window starts small when a bro
 
 Three tests of the timed repeat went with it: `TestARoundDoesNotRepeatWhatMayStillBeInAQueue`, `TestARoundDoesNotRepeatWhatWaitsForSlowDisks` and `TestARoundThatReachesNoMajorityDoesNotKeepTheOthersWaitingByAskingAgain`.
 `TestARoundAsksAgainOnlyIfAConnectionBrokeOrForALaterRequest` now forbids any repeat for 3.7 s, where it forbade one for 0.5. The host's fake links now count a suspect as under 250 ms late unless a test says otherwise, so that the older tests still reach their rules. None of this has had a second reader.
+
+## A count of allocations
+
+`TestAStrangersChainIsNotSearchedNorCheckedForEachRequest` failed once with 15 allocations. That count is the whole process's, and earlier tests leave goroutines behind.
+It now takes the least of four counts, which must still be zero. A chain that is checked again allocates in each.

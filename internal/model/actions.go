@@ -73,7 +73,6 @@ func (n *node) offers(offer offer) {
 	n.offerFounding(offer)
 	n.offerMachines(offer)
 	n.offerParking(offer)
-	n.offerAbsences(offer)
 	n.offerDiskLoss(offer)
 	n.offerHandingOn(offer)
 	n.offerLaterLoss(offer)
@@ -233,7 +232,7 @@ func (n *node) offerCopying(offer offer) {
 		}
 	case (n.group.Renewal || n.group.Rehome || n.group.StandIns > 0) && n.replica.CatchingUp() && n.group.isHome(n.id):
 		offer(pull, "", pullAll)
-	case n.replica.Markers().Closed() != nil, n.marks():
+	case n.replica.Markers().Closed() != nil:
 		offer(pull, "", pullAll)
 		if n.group.Paged {
 			offer("probe the others", "", func(*check.Env) { ask(true) })
@@ -304,15 +303,10 @@ func (n *node) offerDiskLoss(offer offer) {
 	}
 	if g := n.group; g.Snapshots {
 		if n.id >= g.Replicas-g.DiskLosses && n.holdsRecord() && !n.restored {
-			restore := func(name string, to *image) {
-				offer(name, diskLosses, func(*check.Env) {
-					n.restored = true
-					n.putBack(*to, replica.Unknown)
-				})
-			}
-			if restore("restore a snapshot, unnoticed", &g.snapshots[n.id]); g.Absent > 0 {
-				restore("restore a snapshot from before the mark, unnoticed", &g.unmarked[n.id])
-			}
+			offer("restore a snapshot, unnoticed", diskLosses, func(*check.Env) {
+				n.restored = true
+				n.putBack(g.snapshots[n.id], replica.Unknown)
+			})
 		}
 		return
 	}

@@ -138,7 +138,7 @@ func (c *calm) waiting() *node {
 		if n.idle || n.isSkipped() || n.isLeftBehind(c.nodes) {
 			continue
 		}
-		if len(n.requests) > 0 || n.marks() || !n.replica.Voting() && !n.replica.Retired() && !c.cannotLearn(n) {
+		if len(n.requests) > 0 || !n.replica.Voting() && !n.replica.Retired() && !c.cannotLearn(n) {
 			return n
 		}
 	}
@@ -159,8 +159,6 @@ func (c *calm) verdict() *check.Violation {
 	what := "no proposal has been told the decision"
 	if n := c.waiting(); n != nil && len(n.requests) > 0 {
 		what = fmt.Sprintf("the %v at %s has had no answer", n.requests[0], nodeName(n.id))
-	} else if n != nil && n.marks() {
-		what = "a seat is still leaving at " + nodeName(n.id)
 	} else if n != nil {
 		what = nodeName(n.id) + " does not vote"
 	} else if c.moving() {
@@ -223,9 +221,6 @@ func (c *calm) plan(n *node) {
 		c.want(n, endFlush, c.delay)
 	} else if n.replica.Urgency() != replica.Clean {
 		c.want(n, beginFlush, func() time.Duration { return 0 })
-	}
-	if n.marks() {
-		c.want(n, pull, func() time.Duration { return pullInterval })
 	}
 	if !n.replica.Voting() && !n.replica.Retired() {
 		c.want(n, pull, func() time.Duration { return pullInterval })

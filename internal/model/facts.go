@@ -7,7 +7,6 @@ import (
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/core/seal"
 )
 
 // What the lemmas look at: disks, messages, and what a replica says of itself.
@@ -28,7 +27,7 @@ func (s *speaker) mayJoin(other *speaker) bool {
 }
 
 func (s *speaker) fences(other *speaker) bool {
-	return isBelow(other.incarnation(), s.epoch[other.seat]) || other.incarnation().Presence < s.epoch[other.seat].Presence
+	return isBelow(other.incarnation(), s.epoch[other.seat])
 }
 
 // isBelow and isLower order incarnations and ballots as the argument does, whatever the code does.
@@ -41,7 +40,7 @@ func isBelow(a, b replica.Incarnation) bool {
 
 // sameClaim reports whether two incarnations differ only by renewals.
 func sameClaim(a, b replica.Incarnation) bool {
-	a.Boot, b.Boot, a.Presence = a.Boot>>bootShift, b.Boot>>bootShift, b.Presence
+	a.Boot, b.Boot = a.Boot>>bootShift, b.Boot>>bootShift
 	return a == b
 }
 
@@ -72,8 +71,6 @@ type member struct {
 	isBehind, admits bool
 	// spared is set if the node has had two machines.
 	spared bool
-	// sweeps is set if the replica would now sweep the first slot's span, and so vote for its seal.
-	sweeps bool
 }
 
 func memberOf(each check.Node) any {
@@ -95,9 +92,6 @@ func memberOf(each check.Node) any {
 			m.decisions[slot] = record.Proposal
 		}
 	}
-	if n.group.Seal && n.replica.Markers().StageOf(span) == seal.Closed {
-		_, m.sweeps = n.replica.BeginSweep(span)
-	}
 	m.records[0] = underMarker(m.records[0], n.disk.durable.stage())
 	m.epoch[m.seat] = header.Epoch[m.seat]
 	return m
@@ -112,8 +106,6 @@ type word struct {
 	proposal paxos.Proposal
 	homes    paxos.HomesID
 	turns    paxos.Turns
-	// closedFor has the node to which a voter's page promises the seal of that span, if any.
-	closedFor nodeSet
 }
 
 // wordsOf returns the words of a message. One about a run has those of the single messages that it stands for.
@@ -126,18 +118,14 @@ func wordsOf(sent check.Message) any {
 		return words
 	}
 	m, _ := replica.DecodeMessage(0, 0, bare(sent.Body)) // its receiver will object
-	w := wordOf(sent.From, m)
-	if m.Kind == replica.Page && m.Page.End && m.Page.Standing == replica.Current && m.Pull.Closed.StageOf(span) != seal.Open {
-		w.closedFor = 1 << sent.To
-	}
-	return []word{w}
+	return []word{wordOf(sent.From, m)}
 }
 
 func wordOf(from int, m replica.Message) word {
 	if m.Dispute != "" {
 		m.Kind = 0 // no ballot has chosen a conflict
 	}
-	return word{speaker{from, m.Seat, m.Epoch}, m.Kind, slotIndex(m.Slot), m.Ballot, m.Proposal, m.Homes, m.Turns, 0}
+	return word{speaker{from, m.Seat, m.Epoch}, m.Kind, slotIndex(m.Slot), m.Ballot, m.Proposal, m.Homes, m.Turns}
 }
 
 // binds reports whether w is a promise or a vote.

@@ -201,7 +201,6 @@ func (n *node) handle(env *check.Env, event func()) {
 			env.Reach(goalHeardEnd)
 		}
 	}
-	n.noteAbsences(env, voted)
 	if sought && n.replica.Voting() {
 		env.Reach(goalResumed)
 	}

@@ -13,10 +13,6 @@ func (g *group) owesProgress(connected []*node, everyMachine bool) bool {
 	if slices.ContainsFunc(connected, func(n *node) bool { return knownAsLost(nodeID(n.id), connected) }) {
 		return false // a lost machine is no part of a majority, and another calm leaves it out
 	}
-	absent, stranded := g.absentSeats(connected)
-	if stranded {
-		return false // the price of a mark; another calm leaves that node out
-	}
 	whole := g.DiskLosses+g.Spares+g.Copies == 0
 	if g.Forming && whole && len(connected) == g.Replicas {
 		return true
@@ -30,7 +26,7 @@ func (g *group) owesProgress(connected []*node, everyMachine bool) bool {
 	if g.Crossing && !slices.ContainsFunc(connected, func(n *node) bool { return n.knowsAnotherOf(connected) }) {
 		return false // two new holders that have not heard of each other are not yet a group
 	}
-	voters, parked, intact, seats := 0, 0, 0, absent
+	voters, parked, intact, seats := 0, 0, 0, paxos.Seats(0)
 	unwitnessed := 0 // of the intact
 	for _, n := range connected {
 		header := n.replica.Header()
@@ -53,7 +49,7 @@ func (g *group) owesProgress(connected []*node, everyMachine bool) bool {
 			continue
 		}
 		unwitnessed += once(header.Unwitnessed)
-		if intact++; header.Standing == replica.Current && n.replica.Epoch()[header.Seat].Term == header.Term {
+		if intact++; n.replica.Voting() {
 			voters++
 		} else if n.replica.SeeksWitnesses() {
 			parked++
@@ -63,12 +59,12 @@ func (g *group) owesProgress(connected []*node, everyMachine bool) bool {
 		voters += parked // each has three witnesses
 	}
 	if g.Vouches || g.Trusted {
-		if voters = intact; (seats &^ absent).Len() < g.Replicas-1 {
+		if voters = intact; seats.Len() < g.Replicas-1 {
 			voters -= unwitnessed // rule 4 of replica/parking.go
 		}
 	}
 	// Without an operator, it takes every seat after a reboot, and one intact disk more, to outvote the rollbacks.
-	return voters >= paxos.Majority(g.Replicas) || intact+once(absent.Len() == g.Replicas/2) > paxos.Majority(g.Replicas) && seats.Len() == g.Replicas && !missesNewHolder(connected)
+	return voters >= paxos.Majority(g.Replicas) || intact > paxos.Majority(g.Replicas) && seats.Len() == g.Replicas && !missesNewHolder(connected)
 }
 
 // missesNewHolder reports whether a node that has given notice is away. It may have voted, so it is waited for like a seat.

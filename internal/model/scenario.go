@@ -48,11 +48,6 @@ type Scenario struct {
 	Parked int
 	// Lost are the first nodes, which an operator may declare lost. With Redirect, one of them is the first new holder.
 	Lost int
-	// Absences are marks of a seat as absent, by the next seat at any time. With Snapshots the last node marks the first seats.
-	Absences int
-	// Absent are the first nodes, whose seats are absent before the search begins, and who do not know that. With Snapshots
-	// a disk goes back to before the mark or to after it.
-	Absent int
 	// Stamps are saves of a node's stamps. Without them and PutBack, nodes have no stamps.
 	Stamps int
 	// PutBack are the first nodes, which may be a majority. Each may go back to a snapshot against which the others hold proof.
@@ -248,8 +243,6 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "parks", Count: &s.Parks, Help: "replicas that park, and then reboot or resume"},
 		{Name: "parked", Count: &s.Parked, Help: "start with this many of the last nodes parked and rebooted, which is cheaper"},
 		{Name: "lost", Count: &s.Lost, Help: "nodes that an operator may declare lost, though they live on"},
-		{Name: "absences", Count: &s.Absences, Help: "seats that are marked absent, though they live on, so that a catch-up may leave them out"},
-		{Name: "absent", Count: &s.Absent, Help: "start with this many of the first seats absent, which is cheaper"},
 		{Name: "stamps", Count: &s.Stamps, Help: "saves of the stamps by which peers disprove a disk that was put back"},
 		{Name: "put-back", Count: &s.PutBack, Help: "this many of the first nodes may go back to a snapshot, against which the others hold proof"},
 		{Name: "stand-ins", Count: &s.StandIns, Help: "turns, in which a seat's slots pass to the next seats without a new map, or back"},
@@ -400,7 +393,7 @@ func (s Scenario) Validate() error {
 	case s.Slots > len(slotNames)-once(!s.Runs):
 		return fmt.Errorf("slots must be at most %d, or %d with runs", len(slotNames)-1, len(slotNames))
 	}
-	return cmp.Or(s.validateParking(), s.validateAbsences(), s.validateLaterLosses(), s.validateStamps())
+	return cmp.Or(s.validateParking(), s.validateLaterLosses(), s.validateStamps())
 }
 
 func once(happens bool) int {
@@ -419,7 +412,7 @@ func (s *Scenario) nodes() int { return s.Replicas + once(s.Move) + once(s.Redir
 
 // ChangesEpoch reports whether any replica can come to copy from the others, and to claim an incarnation.
 func (s Scenario) ChangesEpoch() bool {
-	return s.Reboots+s.DiskLosses+s.Spares+s.Copies+s.Repairs+s.Parks+s.Parked+s.Lost+s.Absences+s.Absent+s.PutBack+s.StandIns > 0 || s.Move || s.Forming || s.Recovery || s.Renewal || s.Rehome || s.Seal
+	return s.Reboots+s.DiskLosses+s.Spares+s.Copies+s.Repairs+s.Parks+s.Parked+s.Lost+s.PutBack+s.StandIns > 0 || s.Move || s.Forming || s.Recovery || s.Renewal || s.Rehome || s.Seal
 }
 
 // mostUnnoticed returns how many unnoticed rollbacks a catch-up is designed to outvote.

@@ -141,9 +141,6 @@ func pageText(p *replica.PullReply) string {
 	if p.PlainText {
 		text += ", once without TLS"
 	}
-	if p.Sufficed {
-		text += ", having copied a majority"
-	}
 	if p.WantsClaims {
 		text += ", asking for withheld claims"
 	}
@@ -196,10 +193,6 @@ func epochText(prefix string, epoch replica.Epoch) string {
 		holder := nodeName(int(incarnation.Holder) - 1)
 		if incarnation.Term > 1 {
 			holder += strings.Repeat("'", int(incarnation.Term)-1) // one node may get the seat in either of two terms
-		}
-		if p := incarnation.Presence; p != 0 {
-			incarnations = append(incarnations, holder+":"+p.String()+strings.Repeat("'", int(p-1)/4))
-			incarnation.Presence = 0
 		}
 		switch {
 		case incarnation.Lost():

@@ -230,8 +230,7 @@ func TestAChangeThatStallsAcrossAnUpgradeIsHealed(t *testing.T) {
 	c.hasSeats(0, 3, false)
 }
 
-// No node may mark a seat absent, since the core's rule for its return is unsafe beside a move (journal/absent-seats.md).
-// A marked seat would not vote here, for want of witnesses.
+// However long a node was away, it votes again without the others' leave.
 func TestANodeThatWasAwayPastTheHealingTimeCompletesAMajority(t *testing.T) {
 	c := startHealing(t, 3)
 	c.stop(2)

@@ -73,7 +73,9 @@ func TestAStrangersChainIsNotSearchedNorCheckedForEachRequest(t *testing.T) {
 		}
 		stranger := shown{chain: access.NewChain(maze)}
 		o.expect(stranger, "unknown authority")
-		if n := testing.AllocsPerRun(3, func() { _, _ = o.guard.Identify("", stranger.chain) }); n > 0 {
+		// Other goroutines' allocations are counted too, but a check would allocate in every try.
+		allocations := func() float64 { return testing.AllocsPerRun(3, func() { _, _ = o.guard.Identify("", stranger.chain) }) }
+		if n := min(allocations(), allocations(), allocations(), allocations()); n > 0 {
 			t.Errorf("the chain was checked again, with %v allocations", n)
 		}
 	})

@@ -175,11 +175,6 @@ func TestEveryFieldOfAHeaderAndAPageHasATag(t *testing.T) {
 	for _, v := range []any{&header, &page.Pull, page.Page} {
 		fill(reflect.ValueOf(v).Elem())
 	}
-	for _, s := range []*replica.Succession{&header.Succession, &page.Page.Succession} { // only an epoch has presences
-		for seat := range s.Former {
-			s.Former[seat].Presence, s.Granted[seat].Presence, s.Inherited.Presence = 0, 0, 0
-		}
-	}
 	if got, err := replica.DecodeHeader(header.Append(nil)); err != nil || got != header {
 		t.Errorf("%+v came back as %+v, %v", header, got, err)
 	}

@@ -20,8 +20,6 @@ type Incarnation struct {
 	Holder NodeID
 	// Count rises with each claim in a term.
 	Count uint32
-	// Presence is the seat's, whoever holds it (absence.go). It is no part of the order, and is 0 outside an Epoch.
-	Presence Presence
 	// Boot is the process that made the claim. It keeps apart two claims of
 	// one Count, from different disks. Each renewal adds one to it.
 	Boot uint64
@@ -42,18 +40,6 @@ func (l Incarnation) Less(other Incarnation) bool {
 		cmp.Compare(l.Count, other.Count),
 		cmp.Compare(l.Boot, other.Boot),
 	) < 0
-}
-
-// bare returns the incarnation without its seat's Presence.
-func (l Incarnation) bare() Incarnation {
-	l.Presence = 0
-	return l
-}
-
-// replace puts another incarnation in the seat, which keeps its Presence.
-func (l *Incarnation) replace(other Incarnation) {
-	other.Presence = l.Presence
-	*l = other
 }
 
 // sharesTerm reports whether both are incarnations of one holder in one term.
@@ -88,7 +74,7 @@ func (e *Epoch) changedHands() bool {
 	return slices.ContainsFunc(e[:], func(l Incarnation) bool { return l.Term > 0 })
 }
 
-// merge keeps the greater incarnation and Presence of each seat, and returns the seats that changed. A lesser claim that
+// merge keeps the greater incarnation of each seat, and returns the seats that changed. A lesser claim that
 // arrives second makes no tie: it cannot be confirmed here, and it erases nothing.
 func (e *Epoch) merge(other *Epoch) (changed paxos.Seats) {
 	if *e == *other {
@@ -96,11 +82,7 @@ func (e *Epoch) merge(other *Epoch) (changed paxos.Seats) {
 	}
 	for seat := range paxos.Seat(other.Size()) {
 		if e[seat].Holder == 0 || e[seat].Less(other[seat]) {
-			e[seat].replace(other[seat].over(e[seat]))
-			changed = changed.With(seat)
-		}
-		if e[seat].Presence < other[seat].Presence {
-			e[seat].Presence = other[seat].Presence
+			e[seat] = other[seat].over(e[seat])
 			changed = changed.With(seat)
 		}
 	}

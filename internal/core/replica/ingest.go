@@ -32,7 +32,7 @@ type Table struct {
 
 // TakesTables reports whether the replica is of the kind that may be sent tables.
 func (r *Replica) TakesTables() bool {
-	return !r.qualified() && !r.Retired() && !r.Recovering() && !r.resting
+	return !r.Voting() && !r.Retired() && !r.Recovering() && !r.resting
 }
 
 // HasUnflushedRecords reports whether the disk may lack some of what the replica holds.

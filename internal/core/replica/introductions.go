@@ -66,13 +66,13 @@ func (r *Replica) introduce(pull *Message) {
 func (m *Message) Introduces() bool { return m.Pull.Boot == 0 }
 
 // toMeet returns the copied seats that a source has yet to meet, if this copy is to earn the replica its vote. Nobody waits for a disk
-// that is empty or was declared lost, or for a seat that is not present.
+// that is empty, or was declared lost.
 func (r *Replica) toMeet(source paxos.Seat) (seats paxos.Seats) {
 	s := &r.sources[source]
-	if s.unmet == 0 || !s.copied || source == r.header.Seat || r.qualified() || !r.claimed() {
+	if s.unmet == 0 || !s.copied || source == r.header.Seat || r.Voting() || !r.claimed() {
 		return 0
 	}
-	if standing, joined := r.standingOf(source, s); !joined || standing == Behind || !r.header.Epoch.present(source) {
+	if standing, joined := r.standingOf(source, s); !joined || standing == Behind {
 		return 0 // it counts for nothing anyway
 	}
 	for seat := range paxos.Seat(r.size()) {
@@ -80,7 +80,7 @@ func (r *Replica) toMeet(source paxos.Seat) (seats paxos.Seats) {
 			seats = seats.With(seat)
 		}
 	}
-	return seats & s.unmet &^ r.header.Epoch.Away()
+	return seats & s.unmet
 }
 
 // strangers returns the sources that have yet to meet another.

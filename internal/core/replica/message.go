@@ -121,8 +121,6 @@ type PullReply struct {
 	Unclaimed uint64
 	// Unmet has the seats that could still disprove the source's disk: see introductions.go.
 	Unmet paxos.Seats
-	// Sufficed is set if the source has flushed a copy of a majority, made since seats began to leave: see absence.go.
-	Sufficed bool
 	// WantsClaims is set if a claim that is withheld would hold up the source: see reticence.go.
 	WantsClaims bool
 	// PlainText is set if the source knows that the cluster has run without TLS.

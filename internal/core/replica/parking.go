@@ -70,9 +70,9 @@ func (r *Replica) SeeksWitnesses() bool {
 	return (r.header.Parked || r.resuming) && r.header.Standing == Unknown && r.holdsSeat() && !r.resting
 }
 
-// LacksWitness reports whether the replica seeks witnesses, for its parked disk or its return (absence.go), and has had no page of the present epoch from the seat.
+// LacksWitness reports whether the replica seeks witnesses, and has had no page of the present epoch from the seat.
 func (r *Replica) LacksWitness(seat paxos.Seat) bool {
-	return r.SeeksWitnesses() && r.sources[seat].witness == unheard || r.returns() && r.unattended().Has(seat)
+	return r.SeeksWitnesses() && r.sources[seat].witness == unheard
 }
 
 // witness is what a seat's latest page says to a replica that seeks witnesses.
@@ -110,7 +110,7 @@ func (r *Replica) witnesses() (count int) {
 	for seat := range paxos.Seat(r.size()) {
 		s := &r.sources[seat]
 		inherited, _ := r.inheritedStanding(seat, s)
-		if r.header.Epoch.present(seat) && (s.witness == intact || s.witness != unheard && s.inheriting && inherited != Behind) {
+		if s.witness == intact || s.witness != unheard && s.inheriting && inherited != Behind {
 			count++
 		}
 	}
@@ -118,9 +118,7 @@ func (r *Replica) witnesses() (count int) {
 }
 
 // exposesSnapshots reports whether enough seats have the present claim to expose any parked snapshot of this seat: rule 4.
-func (r *Replica) exposesSnapshots() bool {
-	return !r.header.Unwitnessed || (r.awaited()|r.header.Epoch.Away()&^paxos.Seats(0).With(r.header.Seat)).Len() <= 1
-}
+func (r *Replica) exposesSnapshots() bool { return !r.header.Unwitnessed || r.awaited().Len() <= 1 }
 
 // spendParking is part of every claim: rule 2.
 func (r *Replica) spendParking() { r.resuming, r.header.Parked = r.header.Parked, false }

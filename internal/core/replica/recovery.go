@@ -154,7 +154,7 @@ func Assess(survivors []Header) Health {
 		if h.Remains() != AllRemains || h.Term != epoch[h.Seat].Term {
 			continue // it never voted, or its seat has passed to another holder
 		}
-		if left = left.With(h.Seat); h.Standing == Current && h.Epoch[h.Seat].bare() == epoch[h.Seat].bare() {
+		if left = left.With(h.Seat); h.Standing == Current && h.Epoch[h.Seat] == epoch[h.Seat] {
 			current = current.With(h.Seat)
 		}
 	}

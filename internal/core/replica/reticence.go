@@ -17,7 +17,7 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 var nobody = Incarnation{Holder: Others}
 
 // Withheld reports whether the sender has kept its claim to itself.
-func (m *Message) Withheld() bool { return m.Epoch[m.Seat].bare() == nobody }
+func (m *Message) Withheld() bool { return m.Epoch[m.Seat] == nobody }
 
 // prospects describes the other seats by their latest pages, whatever epoch those bore.
 type prospects struct {
@@ -73,15 +73,15 @@ func (r *Replica) withholds() bool {
 		return false
 	}
 	p, majority := &r.prospects, paxos.Majority(r.size())
-	if p.unwitnessed != 0 || r.header.Epoch.Away()&^paxos.Seats(0).With(r.header.Seat) != 0 {
-		return p.whole.Len() < majority // a vouch for a parked disk may wait for this seat (parking.go), and so may a return (absence.go)
+	if p.unwitnessed != 0 {
+		return p.whole.Len() < majority // a vouch for a parked disk may wait for this seat: see parking.go
 	}
 	return p.current.Len() < majority && p.whole.Len() <= majority
 }
 
 // wantsClaims reports whether a replica in doubt sees enough whole disks to end its catch-up, which then waits for every claim.
 func (r *Replica) wantsClaims() bool {
-	return !r.qualified() && r.holdsSeat() && !r.countsForNothing() && r.prospects.whole.Len() >= paxos.Majority(r.size())
+	return !r.Voting() && r.holdsSeat() && !r.countsForNothing() && r.prospects.whole.Len() >= paxos.Majority(r.size())
 }
 
 // emit hands a message for another replica to the caller.
@@ -91,6 +91,6 @@ func (r *Replica) emit(m *Message) {
 		*sent = append(*sent, *m)
 	} else if m.To != Others { // whose recipients are read from the epoch
 		*sent = append(*sent, *m)
-		(*sent)[len(*sent)-1].Epoch[m.Seat].replace(nobody)
+		(*sent)[len(*sent)-1].Epoch[m.Seat] = nobody
 	}
 }

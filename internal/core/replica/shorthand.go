@@ -30,7 +30,7 @@ type Shorthand struct {
 // Stamp names the epoch, and is never 0. Each step is one-to-one, so epochs that differ only by a renewal differ before the last.
 func (e *Epoch) Stamp() (h uint64) {
 	for _, l := range e {
-		for _, word := range [...]uint64{uint64(l.Term)<<32 | uint64(l.Holder), uint64(l.Presence)<<32 | uint64(l.Count), l.Boot} {
+		for _, word := range [...]uint64{uint64(l.Term)<<32 | uint64(l.Holder), uint64(l.Count), l.Boot} {
 			h = paxos.Mix(h ^ word)
 		}
 	}

@@ -25,8 +25,6 @@ import (
 //	form a b c        begin again, with a group of these
 //	park a | resume a
 //	lose a e          a is told that e is lost for good
-//	mark a e          a begins to mark the seat of e absent
-//	presence a        prints the seats that a has as not present
 //	backup a          for "restart a restored", which otherwise goes back to just before the group formed
 //	pull a b c        a pulls from b and c; "probe" brings no records
 //	deliver a b       what is in flight to these, once
@@ -215,14 +213,6 @@ func (g *group) event(verb string, i int, args []string) {
 		m.Resume()
 	case "lose":
 		m.Lose(replica.NodeID(index(args[0]) + 1))
-	case "mark":
-		m.MarkAbsent(paxos.Seat(index(args[0])))
-	case "presence":
-		for seat, incarnation := range m.Epoch() {
-			if m.Epoch().Away().Has(paxos.Seat(seat)) {
-				fmt.Fprintf(&g.transcript, "%c is %v\n", names[seat], incarnation.Presence)
-			}
-		}
 	case "unfit":
 		m.SetUnfit(seats(args))
 	case "cut":

@@ -72,17 +72,17 @@ func (r *Replica) learn(other *Epoch) (changed paxos.Seats) {
 	if h.Epoch == *other {
 		return 0
 	}
-	was, held := h.Epoch, r.incarnation()
+	was := h.Epoch
 	changed = h.Epoch.merge(other)
 	for seat := range was {
 		if was[seat].Term < h.Epoch[seat].Term {
-			h.Succession.Former[seat] = was[seat].bare()
+			h.Succession.Former[seat] = was[seat]
 		}
 		if h.Succession.Granted[seat].Term <= h.Epoch[seat].Term {
 			h.Succession.Granted[seat] = Incarnation{}
 		}
 	}
-	if own := r.incarnation(); own != held && own.Holder == r.self && own.Term >= h.Term && (own.Term > 0 || own.Count > 0) {
+	if own := r.incarnation(); changed.Has(h.Seat) && own.Holder == r.self && own.Term >= h.Term && (own.Term > 0 || own.Count > 0) {
 		// This node has held the seat without this disk, and may have voted: rule 3 of fence.go.
 		h.Standing = Behind
 		r.doubtInheritance(Behind)
@@ -164,7 +164,7 @@ func (r *Replica) outlasts(m *Message) bool {
 // it is a learner (see Grant). A disk that is not the one that voted claims too, or it would speak in the other disk's incarnation.
 func (r *Replica) inheritOwnDisk(saved *Header, evidence Standing) {
 	last, s := r.incarnation(), &r.header.Succession
-	if !saved.Joined || saved.Seat != r.header.Seat || saved.Term != last.Term || saved.Epoch[saved.Seat].bare() != last {
+	if !saved.Joined || saved.Seat != r.header.Seat || saved.Term != last.Term || saved.Epoch[saved.Seat] != last {
 		r.doubtInheritance(Behind)
 	} else {
 		s.Inherited, s.Trusted = last, true // one vouch covers both, since they are one disk

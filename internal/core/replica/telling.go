@@ -23,14 +23,14 @@ func (v *VotersMet) Meet(r *Replica, m *Message) {
 
 // MayTell reports whether r may tell the decisions that it knows.
 func (v *VotersMet) MayTell(r *Replica) bool {
-	return r.fresh || !r.lacksCopy() || v.seats.With(r.header.Seat).Len() >= paxos.Majority(r.size())
+	return r.fresh || !r.CatchingUp() || v.seats.With(r.header.Seat).Len() >= paxos.Majority(r.size())
 }
 
 // sentByVoter reports whether a message shows that its sender took itself for a voter.
 func sentByVoter(m *Message) bool {
 	switch m.Kind {
 	case Page:
-		return m.Page.Joined && m.Page.Standing == Current && m.Epoch.present(m.Seat)
+		return m.Page.Joined && m.Page.Standing == Current
 	case Prepare, Accept, Promise, Accepted:
 		return true
 	case Reject, Decided, Query, NoVote, HasVote, Pull, Mark, Lack, Void, Gone:

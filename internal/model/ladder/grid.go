@@ -63,7 +63,6 @@ var rows = []struct {
 	{"spares=1", 0, 0},
 	{"parks=1", read | retry | export, 0},
 	{"lost=1", withOneSlot, withOneSlot &^ rival},
-	{"absent=1 reboots=1", 0, 0},
 	{"vouches reboots=1", withOneSlot &^ rival, 0},
 	{"trusted reboots=1", withOneSlot, retry | export},
 	{"recovery", withOneSlot &^ slowRead, read | retry | export},

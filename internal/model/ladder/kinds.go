@@ -23,7 +23,7 @@ var (
 	otherKinds = []kind{
 		"later-losses=1 disk-losses=1", "all-emptied", "recovery", "forming", "steps move", "tables paged", "vouches reboots=1",
 		"trusted reboots=1", "renewal crashes=1", "repairs=1", "export", "paged", "slots=2", "hurried", "replicas=5", "proposers=3",
-		"twins", "anywhere", "cancels=1", "retries=1", "reads=1", "absences=1 reboots=1",
+		"twins", "anywhere", "cancels=1", "retries=1", "reads=1",
 	}
 )
 

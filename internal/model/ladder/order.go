@@ -79,7 +79,7 @@ func hardCases() []rung {
 		part(2, rungs(pairCalms/2, parkingCalms[:1])), part(2, rungs(2*pairCalms, parkingCalms[1:])),
 		byCases(spareMachines), part(8, rungs(2*swarmSamples, moreMachines[:1])), rungs(2*swarmSamples, moreMachines[1:2]), part(2, rungs(2*swarmSamples, moreMachines[2:4])),
 		rungs(2*swarmSamples, moreMachines[4:]), part(4, rungs(6*swarmSamples, lastCopy)),
-		stampRungs(), runRungs(), standInRungs(), absenceRungs(), proofs(medium), sampledInPlain(4*swarmSamples, proofs(restartedBallot)),
+		stampRungs(), runRungs(), standInRungs(), proofs(medium), sampledInPlain(4*swarmSamples, proofs(restartedBallot)),
 	)
 }
 

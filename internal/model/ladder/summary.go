@@ -138,7 +138,6 @@ var events = []event{
 	{"a disk lost after another has caught up", "disks lost after others have caught up", "disks lost after others have caught up", func(s Scenario) int { return s.LaterLosses }},
 	{"a parked replica", "parked replicas", "parked replicas", func(s Scenario) int { return s.Parks + s.Parked }},
 	{"a machine declared lost", "machines declared lost", "machines declared lost", func(s Scenario) int { return s.Lost }},
-	{"an absent seat", "absent seats", "absent seats", func(s Scenario) int { return s.Absences + s.Absent }},
 	{"a spare machine", "spare machines", "spare machines", func(s Scenario) int { return s.Spares }},
 	{"a copied disk", "copied disks", "copied disks", func(s Scenario) int { return s.Copies }},
 	{"a disk error", "disk errors", "disk errors", func(s Scenario) int { return s.ReadErrors }},
