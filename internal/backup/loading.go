@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -48,6 +49,11 @@ type tableLoad struct {
 	name   string // as in [books.Loaded]
 	before map[uint32]books.Loaded
 	loads  *window
+	// subject begins the mark. If unsure is set, a load of an earlier run may have reached only a minority.
+	subject string
+	unsure  bool
+	// damage is the first that was not accepted. No more is read then, but the loads that are under way end.
+	damage atomic.Pointer[error]
 
 	mu        sync.Mutex
 	done      int
@@ -58,7 +64,8 @@ type tableLoad struct {
 func (r Restore) newTableLoad(ctx context.Context, report Report, layout *topology.Map) (*tableLoad, error) {
 	l := &tableLoad{Restore: r, report: report, layout: layout, omit: r.omitted(report), doubt: join(report.sound).PlainText, advanced: func() {}}
 	l.loads = newWindow(min(loadsPerNode*len(layout.Nodes), maxLoads))
-	if layout.Restore.TakesTables() && !strings.HasPrefix(layout.Restore.Loaded, markOf(report.tables)) {
+	l.subject, l.unsure = r.subjectOf(report), isLoading(layout)
+	if layout.Restore.TakesTables() && !strings.HasPrefix(layout.Restore.Loaded, l.subject) {
 		return nil, errOtherTables
 	} else if len(report.tables) == 0 {
 		return l, nil
@@ -66,30 +73,49 @@ func (r Restore) newTableLoad(ctx context.Context, report Report, layout *topolo
 		return nil, fmt.Errorf("nothing was loaded, since nodes of an earlier release cannot take this backup's tables: %w", err)
 	}
 	var err error
-	l.name = markOf(report.tables) + " " + string(r.Undated)
+	l.name = l.subject + " " + string(r.Undated)
 	l.before, err = r.Cluster.Loaded(ctx, l.name)
 	for _, reached := range l.before {
 		l.done += reached.Decisions
 	}
+	if err == nil && l.unsure && len(l.lacking(l.before)) > 0 && slices.ContainsFunc(report.tables, isDamaged) {
+		return nil, errUnrepeatable
+	}
 	return l, err
 }
 
-// mark returns the word in [topology.Restore.Loaded] that lets the cluster take tables. It stands for all that decides which slots
+func isDamaged(t table) bool { return t.fault != nil }
+
+// atRest follows the subject once a run has stopped at damage, with every load that was ever begun at a majority.
+const atRest = "at-rest"
+
+func isLoading(layout *topology.Map) bool {
+	return layout.Restore.TakesTables() && !strings.Contains(layout.Restore.TablesWord(), atRest)
+}
+
+// mark returns the beginning of the word in [topology.Restore.Loaded] that lets the cluster take tables. It stands for all that decides which slots
 // are left out, since another copy of the command must leave out none whose retirement the first has not applied.
 func (l *tableLoad) mark() string {
 	all := join(l.report.sound)
 	all.Sealed = nil
-	text, _ := json.Marshal([]any{l.name, all.additions, l.report.Conflicts, l.doubt}) // it was read from JSON
-	return fmt.Sprintf("%s%.8x", markOf(l.report.tables), sha256.Sum256(text))
+	text, _ := json.Marshal([]any{l.name, all.additions, l.doubt, l.Share.Among > 1}) // it was read from JSON
+	return fmt.Sprintf("%s%.8x", l.subject, sha256.Sum256(text))
 }
 
 // An interrupted load may have reached only a minority. Were it never repeated, the others could decide its slots anew.
-var errOtherTables = errors.New("nothing was loaded, since an earlier run has loaded a part of other tables: finish that one, or restore into a new cluster")
+var (
+	errOtherTables = errors.New("nothing was loaded, since an earlier run has loaded a part of other tables, or with another --undated-names: " +
+		"finish that one, or restore into a new cluster")
+	errUnrepeatable = fmt.Errorf("%w, and an earlier run was interrupted as it loaded tables, so nothing was loaded. "+
+		"Copy those files again, or give --accept-damage for a new cluster", ErrDamaged)
+)
 
-// markOf returns the beginning of the mark. It names each file, since two copies of an unfinished backup may go on differently.
-func markOf(tables []table) string {
+// subjectOf stands for all that a later run could leave out without retiring it first. It names each file, since two copies
+// of an unfinished backup may go on differently.
+func (r Restore) subjectOf(report Report) string {
 	sum := sha256.New()
-	for _, t := range tables {
+	sum.Write(fmt.Appendf(nil, "%t %q\n", r.Undated == admin.RetireUndated, slices.Sorted(slices.Values(report.Conflicts))))
+	for _, t := range report.tables {
 		sum.Write([]byte(t.Tables.ID + t.Data + "\n"))
 	}
 	return fmt.Sprintf("%s/%.8x/", topology.LoadingTables, sum.Sum(nil))
@@ -110,7 +136,7 @@ func (l *tableLoad) own() []uint32 {
 	return slices.DeleteFunc(l.lacking(l.before), func(group uint32) bool { return !l.Share.has(group) })
 }
 
-// run loads this copy's share.
+// run loads this copy's share, or a part if it finds damage. Unless it fails, each of its loads has reached a majority.
 func (l *tableLoad) run(ctx context.Context) error {
 	count := uint32(new(big.Int).GCD(nil, nil, big.NewInt(int64(len(l.report.tables))), big.NewInt(int64(len(l.layout.Groups)))).Uint64())
 	lanes := make([]lane, count)
@@ -174,7 +200,7 @@ type recipient struct {
 }
 
 func (la lane) run(ctx context.Context) error {
-	damaged := slices.ContainsFunc(la.tables, func(t *table) bool { return t.fault != nil })
+	damaged := slices.ContainsFunc(la.tables, func(t *table) bool { return isDamaged(*t) })
 	recipients := make([]*recipient, len(la.layout.Groups))
 	for _, group := range la.groups {
 		t := &recipient{reached: books.Loaded{Tables: la.name, Group: group}, turn: make(chan struct{}, 1), limit: la.nextLimit(), marred: damaged}
@@ -187,7 +213,9 @@ func (la lane) run(ctx context.Context) error {
 	sending.Go(func() error {
 		err := la.merge(ctx, func(entry *codec.Sorted) error {
 			t := recipients[la.layout.GroupOf(entry.Slot)]
-			if t == nil {
+			if damage := la.damage.Load(); damage != nil {
+				return *damage
+			} else if t == nil {
 				return nil
 			} else if t.reached.Decisions >= t.skip && !la.omit(entry.Slot) {
 				if err := la.add(ctx, sending, t, entry); err != nil {
@@ -197,6 +225,10 @@ func (la lane) run(ctx context.Context) error {
 			t.reached.Decisions++
 			return nil
 		})
+		if errors.Is(err, ErrDamaged) {
+			la.damage.CompareAndSwap(nil, &err)
+			return nil
+		}
 		for i := 0; i < len(la.groups) && err == nil; i++ {
 			t := recipients[la.groups[i]]
 			t.reached.Whole = true
@@ -324,8 +356,8 @@ func (r Restore) Help(ctx context.Context) error {
 		return err
 	}
 	l.advanced = func() { r.Progress(l.done) }
-	for l.advanced(); len(l.own()) > 0 && !layout.Restore.TakesTables(); {
-		if err := layout.Restore.CheckNext(topology.Restore{Stage: topology.RestoreLoading, Source: report.Cluster}); err != nil {
+	for l.advanced(); len(l.own()) > 0 && !isLoading(layout); {
+		if err := layout.Restore.CheckNext(topology.Restore{Stage: topology.RestoreLoading, Source: report.Cluster, Loaded: layout.Restore.Loaded}); err != nil {
 			return err
 		}
 		r.Waiting(fmt.Sprintf("share 1/%d has not begun to load tables", r.Share.Among))
@@ -337,8 +369,12 @@ func (r Restore) Help(ctx context.Context) error {
 	}
 	if len(l.own()) == 0 {
 		return nil
-	} else if !slices.Contains(strings.Fields(layout.Restore.Loaded), l.mark()) {
+	} else if !strings.HasPrefix(layout.Restore.Loaded, l.mark()) {
 		return fmt.Errorf("share 1/%d restores another backup, or another copy of it, or has other options, so nothing was loaded: give all the same, and stop any 'verdict backup' that writes to it", r.Share.Among)
 	}
-	return cmp.Or(l.run(ctx), differ(l.differing))
+	err = l.run(ctx)
+	if damage := l.damage.Load(); damage != nil {
+		return fmt.Errorf("%w into a new cluster", *damage)
+	}
+	return cmp.Or(err, differ(l.differing))
 }

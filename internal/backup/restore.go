@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -64,7 +65,7 @@ func (r Restore) Run(ctx context.Context) (state topology.Restore, _ error) {
 	if err != nil {
 		return state, err
 	}
-	state = topology.Restore{Stage: topology.RestoreLoading, Loaded: layout.Restore.Loaded}
+	state = topology.Restore{Stage: topology.RestoreLoading, Loaded: withWord(layout.Restore.Loaded, topology.Replacing, "")}
 	if !layout.Restore.Closed() { // before the hours that a large folder takes to verify
 		return state, layout.Restore.CheckNext(state)
 	}
@@ -359,6 +360,9 @@ func differ(slots int) error {
 }
 
 func (l *loading) save(ctx context.Context, prefix, word string) error {
+	if prefix == topology.LoadingTables {
+		l.state.Loaded = withWord(l.state.Loaded, topology.Replacing, topology.Replacing+l.state.TablesWord())
+	}
 	l.state.Loaded = withWord(l.state.Loaded, prefix, word)
 	_, err := l.Cluster.SetRestore(ctx, l.state)
 	return err
@@ -368,10 +372,16 @@ func (l *loading) save(ctx context.Context, prefix, word string) error {
 func (l *loading) loadTables(ctx context.Context, logs oncelog.LongLogs, kept func(slot string)) error {
 	t := l.tables
 	if len(t.lacking(t.before)) > 0 {
-		if err := l.save(ctx, topology.LoadingTables, t.mark()); err != nil {
+		run := rand.Text()[:8]
+		period := "@" + cmp.Or(l.state.TablesPeriod(), run)
+		if err := l.save(ctx, topology.LoadingTables, t.mark()+"/"+run+period); err != nil {
 			return err
 		} else if err := t.run(ctx); err != nil {
 			return err
+		} else if damage := t.damage.Load(); damage != nil && (t.unsure || l.Share.Among > 1) {
+			return fmt.Errorf("%w into a new cluster", *damage)
+		} else if damage != nil {
+			return errors.Join(*damage, l.save(ctx, topology.LoadingTables, t.subject+atRest+period))
 		} else if t.differing > 0 && l.Share.Among > 1 {
 			return differ(t.differing)
 		} else if err := t.awaitOthers(ctx); err != nil {

@@ -283,11 +283,20 @@ func TestATableOverwritesNeitherAnImportNorASeal(t *testing.T) {
 
 func TestNothingIsSealedWhileTablesAreLoading(t *testing.T) {
 	c := startTarget(t)
-	_, err := c.SetRestore(t.Context(), topology.Restore{Stage: topology.RestoreLoading, Source: "old", Loaded: topology.LoadingTables})
+	_, err := c.SetRestore(t.Context(), topology.Restore{Stage: topology.RestoreLoading, Source: "old", Loaded: topology.LoadingTables + " " + topology.Replacing})
 	must(t, err)
 	c.Timeout = time.Second
-	if err := c.ApplyNote(t.Context(), admin.Note{Sealed: &prefixes("a")[0]}); err == nil {
-		t.Error("a seal was taken")
+	c.expectRefusal("a seal", func() error { return c.ApplyNote(t.Context(), admin.Note{Sealed: &prefixes("a")[0]}) })
+	c.expectRefusal("a retirement that may end as a seal", func() error { return c.ApplyNoteSparingly(t.Context(), admin.Note{Retired: &prefixes("b")[0]}) })
+}
+
+// expectRefusal tries until the reason is that tables are loading, since a busy machine may give another.
+func (c *target) expectRefusal(what string, try func() error) {
+	c.t.Helper()
+	for err, began := try(), time.Now(); !strings.Contains(fmt.Sprint(err), books.ErrTakesTables.Error()); err = try() {
+		if err == nil || time.Since(began) > time.Minute {
+			c.t.Fatalf("while tables are loading, %s ends with %v", what, err)
+		}
 	}
 }
 
@@ -300,9 +309,10 @@ func TestADamagedTableKeepsTheClusterClosedAndALaterRunLoadsOnlyTheRest(t *testi
 	_, err := c.restore(f, false)
 	c.expectNotWhole(err, ErrDamaged)
 	c.Timeout = time.Second
-	if _, err := c.Import(t.Context(), []byte(`[{"slot":"private/1","value":"rival","key":"k"}]`), admin.Keys{}); err == nil {
-		t.Error("an import was taken between two tables")
-	}
+	c.expectRefusal("an import", func() error {
+		_, err := c.Import(t.Context(), []byte(`[{"slot":"private/1","value":"rival","key":"k"}]`), admin.Keys{})
+		return err
+	})
 	c.Timeout = time.Minute
 
 	if state, err := c.restore(f, true); err != nil || state.Complete != "" || len(c.held()) != 38 {
@@ -541,7 +551,59 @@ func TestAnInterruptedRestoreGoesOnOnlyWithTheSameTables(t *testing.T) {
 		_, err = c.restore(other, false)
 		c.expectNotWhole(err, errOtherTables)
 	}
+	c.undated = admin.RetireUndated
+	_, err = c.restore(f, false)
+	c.expectNotWhole(err, errOtherTables)
+	c.undated = ""
 	rewrite(t, f, f, data, func(b []byte) []byte { b[len(b)-1]--; return b })
 	_, err = c.restore(f, false)
 	must(t, err)
+}
+
+// interrupt has a restore stop amid its tables, for another reason than damage.
+func (c *target) interrupt(f Folder) {
+	_, err := c.restore(Folder{Archive: unreachable{f.Archive, filesOf(c.t, f, dataSuffix)[0]}}, false)
+	if layout, failure := c.CurrentMap(c.t.Context()); err == nil || failure != nil || !layout.Restore.TakesTables() {
+		c.t.Fatal("the restore was not interrupted: ", err, failure)
+	}
+}
+
+func TestDamageIsNotAcceptedWhereItMayHideAnInterruptedLoad(t *testing.T) {
+	old, c := newTabled(1, 9), startTarget(t)
+	f := old.backedUp(t)
+	c.interrupt(f)
+	data := filesOf(t, f, dataSuffix)[0]
+	rewrite(t, f, f, data, func(b []byte) []byte { b[len(b)-1]++; return b })
+	for range 2 { // a run that stops at the damage has not repeated that load either
+		_, err := c.restore(f, true)
+		c.expectNotWhole(err, errUnrepeatable)
+		_, err = c.restore(f, false)
+		c.expectNotWhole(err, ErrDamaged)
+	}
+	rewrite(t, f, f, data, func(b []byte) []byte { b[len(b)-1]--; return b })
+	_, err := c.restore(f, false)
+	must(t, err)
+	c.expectAll(old.old)
+}
+
+func TestARunDoesNotForgetTheLoadsOfOneThatOvertookIt(t *testing.T) {
+	old, c := newTabled(1, 9), startTarget(t)
+	f, slow := old.backedUp(t), c.restoring(old.backedUp(t))
+	slow.Verified = func(Report) { c.interrupt(f) }
+	_, err := slow.Run(t.Context())
+	if c.expectNotWhole(err, err); !strings.Contains(fmt.Sprint(err), "another 'verdict restore'") {
+		t.Error(err)
+	}
+}
+
+// The first copy could not know whether that one's loads have ended.
+func TestNoShareJoinsARunThatHasNone(t *testing.T) {
+	f := newTabled(2, 9).backedUp(t)
+	c, _ := startShaped(t, local.Config{Nodes: 3, Groups: 2, ForRestore: true})
+	c.interrupt(Folder{Archive: unreachable{f.Archive, filesOf(t, f, dataSuffix)[1]}})
+	helper := c.restoring(f)
+	helper.Share = Share{1, 2}
+	if err := helper.Help(t.Context()); !strings.Contains(fmt.Sprint(err), "other options") {
+		t.Error(err)
+	}
 }

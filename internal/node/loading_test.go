@@ -8,9 +8,11 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/store/codec"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 func startClosed(t *testing.T) *cluster {
@@ -21,15 +23,17 @@ func startClosed(t *testing.T) *cluster {
 	return c
 }
 
-// takeTables returns once every node knows that the cluster takes tables.
-func (c *cluster) takeTables() {
+func (c *cluster) takeTables() { c.setLoaded(topology.LoadingTables + "@1") }
+
+// setLoaded returns once every node knows of it.
+func (c *cluster) setLoaded(loaded string) {
 	c.eventually(func() error {
 		for _, m := range c.members {
 			if layout, err := m.Maps().LatestMap(c.t.Context()); err != nil {
 				return err
-			} else if !layout.Restore.TakesTables() {
-				loading := topology.Restore{Stage: topology.RestoreLoading, Source: "old", Loaded: topology.LoadingTables}
-				return fmt.Errorf("it takes no tables yet: %v", m.Maps().Propose(c.t.Context(), layout, topology.Decision{Restore: loading}))
+			} else if layout.Restore.Loaded != loaded {
+				loading := topology.Restore{Stage: topology.RestoreLoading, Source: "old", Loaded: loaded}
+				return fmt.Errorf("its map is not changed yet: %v", m.Maps().Propose(c.t.Context(), layout, topology.Decision{Restore: loading}))
 			}
 		}
 		return nil
@@ -73,9 +77,43 @@ func TestATableLeavesOutTheSlotOfAnImportThatIsUnderWay(t *testing.T) {
 
 func TestATableIsProposedIfASealMayBeUnderWay(t *testing.T) {
 	c := startClosed(t)
-	c.eventually(func() error { return c.members[1].Books().ClaimAll(t.Context()) })
+	c.eventually(func() error {
+		return c.members[1].Books().ClaimForSeal(t.Context(), stream.Span{Span: seal.Prefix("b")})
+	})
 	c.takeTables()
 	c.expectLoad("a", "b", "c")
+}
+
+func TestASealThatHasEndedAsARetirementClaimsNothingAndMayBeRepeated(t *testing.T) {
+	c, order := startClosed(t), books.Order{Span: stream.Span{Span: seal.Prefix("z")}, RetireIfEmpty: true}
+	claim := func() error { return c.members[1].Books().ClaimForSeal(t.Context(), order.Span) }
+	c.eventually(claim)
+	c.carry(1, order)
+	c.takeTables()
+	c.expectLoad()
+	c.eventually(claim)
+}
+
+// A load that is repeated must be a table again. The pause in the loading stands for a claim that was slow to be decided.
+func TestAllLoadsOfOnePeriodHeedTheSameClaims(t *testing.T) {
+	c := startClosed(t)
+	c.takeTables()
+	covered := func() bool {
+		var claims books.Claims
+		c.eventually(func() (err error) {
+			claims, err = c.members[0].Books().Claims(t.Context())
+			return err
+		})
+		return claims.Cover("b")
+	}
+	first := covered()
+	c.setLoaded("paused")
+	c.eventually(func() error { return c.members[1].Books().Claim(t.Context(), slices.Values([]string{"b"})) })
+	c.takeTables()
+	again := covered()
+	if c.setLoaded(topology.LoadingTables + "@2"); first || again || !covered() {
+		t.Errorf("the slot is claimed at first: %t; in the same period: %t; in the next: %t", first, again, covered())
+	}
 }
 
 // Replicas do not copy from each other while they take tables, so the third sees nothing in the table's way.

@@ -68,8 +68,8 @@ func (a *api) carry(r *http.Request, query url.Values, retire bool) (any, error)
 		err = books.Mistaken(err)
 	case order.Retire: // an order that deletes nothing may restore the marker of an earlier release
 		err = admin.CheckWhole(r.Context(), a.node, order.Span.Span)
-	case !retire:
-		if err = a.node.Books().ClaimAll(r.Context()); err == nil {
+	default:
+		if err = a.node.Books().ClaimForSeal(r.Context(), order.Span); err == nil && !retire {
 			err = a.gate.gaps.BridgeAll(r.Context(), order.Span.Span)
 		}
 	}

@@ -53,8 +53,23 @@ type Restore struct {
 // Closed reports whether clients must be refused.
 func (r *Restore) Closed() bool { return r.Stage != "" && r.Stage != RestoreOpened }
 
-// LoadingTables begins Loaded while the cluster takes tables.
-const LoadingTables = "tables"
+// LoadingTables begins the first word of Loaded while the cluster takes tables. A request that changes that word must have
+// Replacing and the former word as another, so that no run of the restore forgets a load which a second has begun.
+const LoadingTables, Replacing = "tables", "replacing/"
+
+// TablesWord returns that word, if there is one.
+func (r *Restore) TablesWord() string {
+	if word, _, _ := strings.Cut(r.Loaded, " "); r.TakesTables() {
+		return word
+	}
+	return ""
+}
+
+// TablesPeriod returns the end of that word, which stays the same until the cluster takes imports again.
+func (r *Restore) TablesPeriod() string {
+	_, period, _ := strings.Cut(r.TablesWord(), "@")
+	return period
+}
 
 // TakesTables reports whether a restore may write decisions with no ballot. Nothing may be imported meanwhile.
 func (r *Restore) TakesTables() bool {
@@ -124,6 +139,8 @@ func (r Restore) CheckNext(next Restore) error {
 		return errors.New("the restore has not ended: run 'verdict restore' until it exits 0")
 	case next.Stage == RestoreAwaited || next.Source == "":
 		return errors.New("give the source, and the stage loading, whole or opened")
+	case next.TablesWord() != r.TablesWord() && !slices.Contains(strings.Fields(next.Loaded), Replacing+r.TablesWord()):
+		return errors.New("another 'verdict restore' has been loading tables meanwhile: let it end, or stop it and run this one again")
 	}
 	return next.check()
 }
