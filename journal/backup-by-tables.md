@@ -38,6 +38,16 @@ A load has that map first, then reads the claims, and proposes whatever is claim
 and single names would double what the segments cost. A seal claims all classes. Ten rounds of a real import against a real load did not hit the window, so the tests hold an import at that point instead.
 
 A command that is stopped leaves its last loads at a minority. The next run repeats them, so it must have the same tables, and any others are refused. An older backup would leave those slots open at the majority.
+A second reading found four more ways to leave a load there:
+
+| the way | what closes it |
+|---|---|
+| The piece is damaged afterwards, and `--accept-damage` leaves it out. | That is refused. To refuse after every earlier run was simpler, but damage is only found by loading, so the flag would always have needed a new cluster. A run that meets damage now lets its loads end, and marks the tables as at rest if no other run can have left any. |
+| A run that was still verifying overwrites the mark of one that began later. | A request that changes the mark must name the one that it replaces. |
+| A claim is decided too late, and the next run proposes the slot. The one replica that has it answers at once. | The first load fixes the claims that all loads heed. |
+| An import's retirement, which ends as a seal if it finds a decision, made no claim. | It claims. The claim lapses once the names are retired, so a restore's own retirements do not slow it. |
+
+A recovery forgets the mark, which is safe: no replica votes until it has merged every surviving disk.
 
 Replicas do not copy from each other during the loading. Each would see its peers a table ahead, and fill that range by pages.
 
@@ -83,7 +93,7 @@ the requests now begin small, and follow their duration.
 
 ## What is left
 
-`--accept-damage` cannot repeat an interrupted load whose piece has been damaged since. A minority then holds those slots until the others copy them, and if it is cut off they can be decided anew. Nothing refuses that yet.
+An interrupted `--accept-damage` of a damaged table needs a new cluster. To go on, it would have to show that the damage has not grown.
 
 Segments are still restored through Paxos. They are in no order, so as tables they would overlap everything. A backup that has run since the cluster was empty therefore gains nothing, and the manual says to begin a new one regularly.
 The command could do that by itself, with a second set of tables in the same folder. A resumed restore also still reads the segments that it has loaded, for their logs of `once`, though it does not parse them.

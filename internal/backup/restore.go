@@ -60,7 +60,15 @@ var (
 )
 
 // Run returns the cluster's state once the restore is whole. It goes on where an earlier run has stopped.
-func (r Restore) Run(ctx context.Context) (state topology.Restore, _ error) {
+func (r Restore) Run(ctx context.Context) (topology.Restore, error) {
+	state, err := r.run(ctx)
+	if err != nil && strings.Contains(err.Error(), topology.ErrOtherRun.Error()) { // it may be the last request of a run that was stopped
+		return r.run(ctx)
+	}
+	return state, err
+}
+
+func (r Restore) run(ctx context.Context) (state topology.Restore, _ error) {
 	layout, err := r.Cluster.CurrentMap(ctx)
 	if err != nil {
 		return state, err

@@ -591,9 +591,7 @@ func TestARunDoesNotForgetTheLoadsOfOneThatOvertookIt(t *testing.T) {
 	f, slow := old.backedUp(t), c.restoring(old.backedUp(t))
 	slow.Verified = func(Report) { c.interrupt(f) }
 	_, err := slow.Run(t.Context())
-	if c.expectNotWhole(err, err); !strings.Contains(fmt.Sprint(err), "another 'verdict restore'") {
-		t.Error(err)
-	}
+	c.expectNotWhole(err, errOtherTables)
 }
 
 // The first copy could not know whether that one's loads have ended.

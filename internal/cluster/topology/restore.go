@@ -57,7 +57,10 @@ func (r *Restore) Closed() bool { return r.Stage != "" && r.Stage != RestoreOpen
 // Replacing and the former word as another, so that no run of the restore forgets a load which a second has begun.
 const LoadingTables, Replacing = "tables", "replacing/"
 
-// TablesWord returns that word, if there is one.
+// ErrOtherRun refuses a request that does not.
+var ErrOtherRun = errors.New("another 'verdict restore' has been loading tables meanwhile: let it end, or stop it and run this one again")
+
+// TablesWord returns the word of the tables, if there is one.
 func (r *Restore) TablesWord() string {
 	if word, _, _ := strings.Cut(r.Loaded, " "); r.TakesTables() {
 		return word
@@ -140,7 +143,7 @@ func (r Restore) CheckNext(next Restore) error {
 	case next.Stage == RestoreAwaited || next.Source == "":
 		return errors.New("give the source, and the stage loading, whole or opened")
 	case next.TablesWord() != r.TablesWord() && !slices.Contains(strings.Fields(next.Loaded), Replacing+r.TablesWord()):
-		return errors.New("another 'verdict restore' has been loading tables meanwhile: let it end, or stop it and run this one again")
+		return ErrOtherRun
 	}
 	return next.check()
 }
