@@ -450,19 +450,16 @@ on a core that it shared with 16 busy loops, and 99.7% with 4 or none. So the li
 `leader.txtar` has a command that must note SIGTERM before it is killed, a tenth of the lease later. That lease is now 8 s in place of 3, so the shell has 800 ms in place of 300.
 A second reader found it as strict: the script sets no limit on any time there, and still demands the signal, the end of the children and exit code 4.
 
-## What the checker demands beside an absent seat
-
-`owesProgress` demanded a recovery from three disks of five beside any absent seat. Since `190649d4` it does so only beside two, and beside one it takes four. This is **less strict**, and a second reader found it needed:
-the recovery that it demanded decides a slot twice in `TestAFinishedMoveOutlastsTheFormerHoldersDiskBesideAnAbsentSeat`. It now matches `DisksNeeded`, and demands as much as ever wherever no seat is marked.
-Like the simulator's judge, it also demands nothing of a majority with a marked node that lacks its witnesses.
-
 ## Links that stall, and repeats
 
 The known issue of links that all stall demanded that no call be shed from the first moment. `TestLinksThatAllStallDoNotPassForAnOverload` replaces it, and is **easier**: it allows 2 s first, and then 5% of the calls. The fault shed a third to a half.
 A first stall cannot be told from a freeze, and a window starts small when a broken connection comes back. [The journal](giving-way.md#links-that-all-stall) has the figures.
 
 Three tests of the timed repeat went with it: `TestARoundDoesNotRepeatWhatMayStillBeInAQueue`, `TestARoundDoesNotRepeatWhatWaitsForSlowDisks` and `TestARoundThatReachesNoMajorityDoesNotKeepTheOthersWaitingByAskingAgain`.
-`TestARoundAsksAgainOnlyIfAConnectionBrokeOrForALaterRequest` now forbids any repeat for 3.7 s, where it forbade one for 0.5. The host's fake links now count a suspect as under 250 ms late unless a test says otherwise, so that the older tests still reach their rules. None of this has had a second reader.
+`TestARoundAsksAgainOnlyIfAConnectionBrokeOrForALaterRequest` now forbids any repeat for 3.7 s, where it forbade one for 0.5. The host's fake links now count a suspect as under 250 ms late unless a test says otherwise, so that the older tests still reach their rules.
+
+A second reader accepts the removals: the first two tested exceptions to a repeat that no longer exists, and the renamed test forbids the third's repeat for longer. The fake links' change was not read.
+The stall test shed nothing in 9 runs of 9, so its 5% may be more than it needs; that is too few runs to tighten it by. It sets no limit on calls that fail, and 6 to 22% did.
 
 ## A count of allocations
 
