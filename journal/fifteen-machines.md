@@ -23,7 +23,7 @@ Each row is one run. A wait is that of the median sender, in each second. No ans
 | three nodes freeze for 4 s, 0.3.0 | 86 to 399 | 636,643 of 2.1 million | never: 18 s after the thaw the median call took 2.5 s |
 | the same, now | 111 to 268 | 13,944, nearly all begun in the freeze | 5 s after the thaw |
 | three freeze for 20 s, now | 91 to 260 | 340,759 of 3.0 million, all begun in the freeze | 4 s after the thaw |
-| a zone is killed for 15 s, now | 112 to 207 | 414 | 7 s after its death |
+| a zone is killed for 15 s, now | 112 to 207 | 414, the read-back's included | 7 s after its death |
 
 **The collapse is gone.** Promise 4 held at every sender after the short freeze. After the long one, one sender of ten counted 4,954 late answers; it had lost 2.5 of its cores, and ran up to 0.8 s behind its plan.
 The other sets stayed within their healthy range, but for the second of the thaw after the short freeze, which had 645 ms.
@@ -40,3 +40,27 @@ The series took 14 core-hours.
 
 Since the first, a node that keeps pausing steps aside and stays there, clients remember that, and nothing is sent again over a live connection. One machine can only imitate stolen time, by stopping processes.
 So the question is whether that lowers the healthy p99 here, and whether the freezes still end.
+
+This was `b631acee`, on other machines, **which were quieter:** in each scene up to three nodes lost a core or more, and so did one to six senders. So it cannot be compared with the first series, only with 0.3.0 in turn.
+Each row is one run, and gives the range of the seconds' p99s at the median sender, in ms. No answer was wrong, and none that promise 4 owed was late.
+Each sender then read its decisions back, but the end of a scene could cut that short on a starved one.
+
+| | 0.3.0 | now |
+|---|---|---|
+| healthy: the p99 of a run of 15 s | 35 and 51 | 30 |
+| healthy: the seconds before a fault | 22 to 77 | 17 to 42, and 224 in one first second |
+| a zone is killed: the first second | 191 | 80 |
+| from 5 s after that | 47 to 71 | 27 to 50 |
+| the five seconds after its return | 71 to 111 | 48 to 81 |
+| three nodes freeze for 4 s: normal again | | 3 s after the thaw |
+| the other sets meanwhile | | 28 to 36, and 84 to 129 for three seconds at the thaw |
+| three freeze for 20 s: normal again | | 3 s after the thaw |
+| the other sets meanwhile | | 24 to 125, and 209 at the thaw |
+
+**A set recovers well within the 7 s that we allow. The other sets are not spared enough:** they should stay within twice their healthy p99, and reach five to seven times at the thaw.
+On one machine [that depends on the senders' cores](giving-way.md), since they must take in the whole backlog's answers. Here the senders had lost up to half of theirs, but we did not show that this is the cause.
+
+A dead zone costs 1.4 times the healthy p99, where 1.2 is the goal, and its return 2.5 times, where twice is. The healthy p99 is 25 to 30 ms, and so above the target's 20, and above half that of 0.3.0.
+The median call takes 9 ms, for two round trips of at least 2 ms through tunnels. The nodes' machines were as busy under both releases, at 1.7 to 2 cores, of which the node itself took half in the first series.
+
+This series took 16 core-hours.
