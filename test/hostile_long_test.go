@@ -184,10 +184,13 @@ func TestNoClientTakesANodePastOneGiB(t *testing.T) {
 			attacking.Wait()
 
 			afterwards := proposal("afterwards", "v")
-			for a, _ := c.ask(0, afterwards); a.Status == http.StatusTooManyRequests; a, _ = c.ask(0, afterwards) {
-				time.Sleep(100 * time.Millisecond)
+			a, _ := c.ask(0, afterwards)
+			for ended := time.Now(); a.Status != http.StatusCreated && time.Since(ended) < answeredWithin; a, _ = c.ask(0, afterwards) {
+				time.Sleep(100 * time.Millisecond) // the node is still reading what was sent, and may refuse
 			}
-			c.expect(0, afterwards, http.StatusCreated, "v")
+			if a.Status != http.StatusCreated || string(a.Value) != "v" {
+				t.Fatalf("afterwards: %d %q (%v)", a.Status, a.Value, a.Err)
+			}
 			for _, n := range c.Nodes {
 				peak := peakMiB(t, n)
 				if t.Logf("node %s held %d MiB at most", n.Name, peak); peak > 1024 {
