@@ -16,7 +16,7 @@ import (
 // whether the value is large. Calls that can be slow for different reasons thus never wait for each other.
 //
 // The window follows the delay of the links' echoes. An echo needs no disk, and the distance is taken off, so only a full processor,
-// a full link or a lost packet delays it, and [host.Replicas.QueueDelay] leaves out the last. The window grows while the delay is under a quarter of queueTarget, as it must on slow disks or over long
+// a full link or a lost packet delays it. The window grows while the delay is under a quarter of queueTarget, as it must on slow disks or over long
 // links. Above queueTarget it shrinks, down to the calls that the gate has lately ended in a leastWork. So it does when another
 // node refuses its calls.
 //
@@ -88,7 +88,7 @@ func (g *gate) resize(n *Node, now instant, span time.Duration) {
 	if float64(g.window) == unused && 2*g.weight < g.window {
 		return // nothing is held back, and nothing would be
 	}
-	delay := n.mesh.MajorityDelay(g.set.nodes[:g.set.size], n.replicas.QueueDelay)
+	delay := n.mesh.MajorityDelay(g.set.nodes[:g.set.size])
 	if g.first != n.mesh.ID && g.isFull(now) {
 		delay = 2 * queueTarget
 	} else if g.first == n.mesh.ID && g.line.stands(now) {

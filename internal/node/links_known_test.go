@@ -111,3 +111,18 @@ func TestKnownIssueARefillFromDisksWithSlowReadsFallsBehind(t *testing.T) {
 	onWires(t, 3, 1, func(t *testing.T, w *wired) { behind = w.catchUpOnSlowReads(w.wipe) })
 	known.Issue(t, behind)
 }
+
+// One segment in a hundred is held up for 200 ms, on every link. No echo is then prompt, as if the processors were full.
+func TestKnownIssueLinksThatAllStallPassForAnOverload(t *testing.T) {
+	var shed error
+	onWires(t, 5, 12, func(t *testing.T, w *wired) {
+		const rate, seconds = 3000, 4
+		for i := range w.cards {
+			w.cards[i].loss.Store(1)
+		}
+		if got := w.offer(rate, seconds*time.Second, w.all(), values(10))(); got.shed > 0 {
+			shed = fmt.Errorf("of %d calls, %v", rate*seconds, got)
+		}
+	})
+	known.Issue(t, shed)
+}

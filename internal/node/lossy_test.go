@@ -67,21 +67,6 @@ func TestAHomeWithABadLinkDoesNotShrinkTheWindowsOfTheOthers(t *testing.T) {
 	}
 }
 
-// One segment in a hundred is held up for 200 ms or more, on every link. No echo is then prompt, as if the processors were full.
-func TestLinksThatAllStallDoNotPassForAnOverload(t *testing.T) {
-	onWires(t, 5, 12, func(t *testing.T, w *wired) {
-		const rate = 3000
-		for i := range w.cards {
-			w.cards[i].loss.Store(1)
-		}
-		defer w.offer(rate, 2*time.Second, w.all(), values(10))() // the first stalls could be a freeze
-		time.Sleep(2 * time.Second)
-		if got := w.offer(rate, 2*time.Second, w.all(), values(10))(); got.shed > rate/10 { // a few are, as broken connections come back
-			t.Error(got)
-		}
-	})
-}
-
 // No lossy node is passed over while the others' links count as filled.
 func TestLargeValuesFillOnlyALinkOnWhichTheyQueue(t *testing.T) {
 	for speed, want := range map[int64]bool{1000 * mbit: false, 20 * mbit: true} {

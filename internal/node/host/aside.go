@@ -32,7 +32,6 @@ type condition uint8
 
 const (
 	prompt   condition = iota
-	busy               // it has lately had no time to spare. It says so only while links stall or queue: see QueueDelay
 	strained           // it wakes too late to take on another node's calls
 	aside
 )
@@ -108,23 +107,12 @@ func (rs *Replicas) IsAside(id uint32) bool {
 	return h != nil && h.aside.Load()
 }
 
-// QueueDelay returns how late a node's echoes are, or 0 if lost packets are the only explanation: links keep stalling, though this one
-// carries little and both its ends have time to spare. Fewer calls would not shorten such a delay. A node of 0.3.0 never says that it is busy.
-func (rs *Replicas) QueueDelay(id uint32) time.Duration {
-	n, h := rs.node, rs.host.Load()
-	if h != nil && h.stallsIdly.Load() && n.conditions.of(id).condition == prompt && n.Links.ReadsRuns(id) && mesh.Light(n.Links.Load(id)) {
-		return 0
-	}
-	return n.Delay(id)
-}
-
 // lateness is how late a node has woken from its latest naps.
 type lateness struct {
 	naps    [keptNaps]time.Duration
 	starved [keptNaps]time.Duration // the same, or 0 if the node's own work filled its cores
 	next    int
 	slowAt  time.Time
-	busyAt  time.Time // when it last woke late, or its own work filled its cores
 
 	paused   time.Duration // the fading sum of its pauses
 	pausedAt time.Time
@@ -135,9 +123,6 @@ func (l *lateness) add(late, used time.Duration, now time.Time) (isStrained, isS
 	full := float64(used) >= fullFrom*float64(nap+late)
 	if l.naps[l.next], l.starved[l.next] = late, late; full {
 		l.starved[l.next] = 0
-	}
-	if full || late >= nap {
-		l.busyAt = now
 	}
 	if l.paused -= time.Duration(float64(l.paused) * min(float64(nap+late)/float64(pauseSpan), 1)); l.starved[l.next] >= nap {
 		l.paused, l.pausedAt = l.paused+min(late, longestPause), now
@@ -172,21 +157,18 @@ func (h *host) watchCondition(ctx context.Context) {
 			warmedUpOnce = warmedUpOnce || !cold
 		}
 		h.node.noteQueueing()
-		present, stalls := prompt, h.node.Links.Stalling()
+		present := prompt
 		switch isStrained, isSlow := naps.add(late, used, now); {
 		case cold && h.canBeSpared(health{strained, math.MaxInt64}):
 			present = aside
-		case isSlow && told.condition >= strained && h.canBeSpared(health{busy, math.MaxInt64}): // a nap later than strained, so that it has heard who else is
+		case isSlow && told.condition >= strained && h.canBeSpared(health{prompt, math.MaxInt64}): // a nap later than strained, so that it has heard who else is
 			present = aside
 		case naps.paused >= pausesFrom && h.canBeSpared(health{strained, naps.paused / 3}),
 			naps.paused >= pausesUntil && h.aside.Load() && h.canBeSpared(health{strained, naps.paused / 2}):
 			present = aside
 		case isStrained:
 			present = strained
-		case (stalls || h.node.IsQueueing()) && now.Sub(naps.busyAt) < conditionInterval:
-			present = busy
 		}
-		h.stallsIdly.Store(stalls && present == prompt)
 		said := health{condition: present}
 		if naps.paused >= pausesUntil/2 {
 			said.paused = naps.paused

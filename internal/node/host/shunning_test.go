@@ -101,34 +101,3 @@ func TestAHiccupRaisesNoSuspicionWhileMostLinksQueue(t *testing.T) {
 		}
 	})
 }
-
-// stallingLinks keep stalling, and have a load.
-type stallingLinks struct {
-	*fakeLinks
-	load peer.Load
-}
-
-func (stallingLinks) ReadsRuns(uint32) bool   { return true }
-func (l stallingLinks) Load(uint32) peer.Load { return l.load }
-
-func TestAStallCountsAsAQueueIfEitherEndOrTheLinkIsBusy(t *testing.T) {
-	stalled, full := peer.Load{Delay: time.Second, Small: 1}, peer.Load{Delay: time.Second, Small: 1, Moving: true}
-	for _, c := range []struct {
-		idleHere bool
-		there    condition
-		load     peer.Load
-		want     time.Duration
-	}{{true, prompt, stalled, 0}, {false, prompt, stalled, time.Second}, {true, busy, stalled, time.Second}, {true, prompt, full, time.Second}} {
-		synctest.Test(t, func(t *testing.T) {
-			r := newDistantReplica(t)
-			other := r.node.ID + 1
-			r.node.replicas.host.Store(r.host)
-			r.node.Links = stallingLinks{r.fakeLinks(), c.load}
-			r.host.stallsIdly.Store(c.idleHere)
-			r.node.conditions.said.Store(&map[uint32]saidCondition{other: {health{condition: c.there}, time.Now()}})
-			if got := r.node.replicas.QueueDelay(other); got != c.want {
-				t.Errorf("%+v: got %v", c, got)
-			}
-		})
-	}
-}

@@ -37,9 +37,6 @@ func Queues(l peer.Load) bool {
 	return l.Large >= 0.5 && l.Delay > QueueDelay || l.Small >= 0.5 && l.Delay > Patience/2
 }
 
-// Light reports whether a link carries so little that its capacity explains no delay.
-func Light(l peer.Load) bool { return l.Large < 0.25 && !l.Filled && (l.Small < 0.5 || !l.Moving) }
-
 // InUse takes in links that may have a queue. With less than a quarter of a window in flight, an echo need not be prompt.
 func InUse(l peer.Load) bool { return Full(l) || Queues(l) || l.Large >= 0.25 && l.Delay > QueueDelay }
 
@@ -69,11 +66,11 @@ func (m *Mesh) Delay(id uint32) time.Duration {
 }
 
 // MajorityDelay returns the delay of the slowest among the quickest majority of some nodes, or 0 if no majority is up.
-func (m *Mesh) MajorityDelay(nodes []uint32, delay func(id uint32) time.Duration) time.Duration {
+func (m *Mesh) MajorityDelay(nodes []uint32) time.Duration {
 	delays := make([]time.Duration, 0, paxos.MaxSeats)
 	for _, id := range nodes {
 		if id == m.ID || m.Up(id) {
-			delays = append(delays, delay(id))
+			delays = append(delays, m.Delay(id))
 		}
 	}
 	if slices.Sort(delays); len(delays) < paxos.Majority(len(nodes)) {
@@ -84,7 +81,7 @@ func (m *Mesh) MajorityDelay(nodes []uint32, delay func(id uint32) time.Duration
 
 // EpochDelay is MajorityDelay for the holders of a group's seats.
 func (m *Mesh) EpochDelay(epoch *replica.Epoch) time.Duration {
-	return m.MajorityDelay(Holders(epoch), m.Delay)
+	return m.MajorityDelay(Holders(epoch))
 }
 
 // Holders returns the nodes of an epoch.

@@ -58,7 +58,6 @@ type FailureDetector interface {
 	Up(node uint32) bool
 	Suspects(node uint32, cost time.Duration) bool
 	Falters(node uint32) bool
-	Stalling() bool
 	BrokeWithin(node uint32, while time.Duration) bool
 	Process(node uint32) uint64
 	ReadsRuns(node uint32) bool

@@ -32,8 +32,6 @@ const (
 	leastLasts = time.Second
 	// leastStall is how late a probe's answer must be to count as a stall. TCP takes 200 ms or more to repeat a packet.
 	leastStall = 100 * time.Millisecond
-	// leastLoss is about the shortest silence that a lost packet causes.
-	leastLoss = 175 * time.Millisecond
 	// A link falters if two stalls end within stallsApart, since a lossy one can take seconds to connect again. It does so
 	// for FalterLasts, which is less than promise 4 gives a link that has been mended.
 	stallsApart = 10 * time.Second
@@ -53,7 +51,6 @@ type detector struct {
 
 	stalled  instant      // when the latest stall ended
 	faltered atomic.Int64 // the same, for the latest that followed another
-	heldUp   instant      // when a frame last ended a silence on the way here
 }
 
 func timeoutFor(roundTrip time.Duration) time.Duration {
@@ -161,12 +158,6 @@ func (n *Network) Falters(node uint32) bool {
 	return r != nil && r.detector.faltered.Load() != 0 && r.detector.falters(n.now()) // a sound link costs no reading of the clock
 }
 
-// Stalling reports whether frames keep being held up on their way to this node, as they are while TCP repeats a packet.
-func (n *Network) Stalling() bool {
-	last := instant(n.heldUp.Load())
-	return last != 0 && time.Duration(n.now()-last) < FalterLasts
-}
-
 // Timeout returns how long the node may take to answer a probe.
 func (n *Network) Timeout(node uint32) time.Duration {
 	if r := n.find(node); r != nil {
@@ -267,12 +258,6 @@ func (p *pulse) send(now instant, ask bool) stamps {
 	}
 	p.owes, p.partial = false, false
 	return s
-}
-
-// wasHeldUp reports whether a frame ends a silence on the way: the node kept sending, and nothing came. On a link that is only full, frames
-// keep coming, however late. A node that is frozen sends none.
-func (p *pulse) wasHeldUp(s stamps, now instant) bool {
-	return s.asks() && p.theirs != 0 && time.Duration((now-p.arrived)-(s.Sent-p.theirs)) > leastLoss
 }
 
 // receive reports whether the frame's echo advances.

@@ -144,17 +144,3 @@ func TestALinkFaltersOnlyAfterTwoStallsInAShortTime(t *testing.T) {
 		t.Error("two lost packets in a row do not")
 	}
 }
-
-func TestOnlyASilenceOnTheWayCountsAsAFrameHeldUp(t *testing.T) {
-	const ms = instant(time.Millisecond)
-	for name, c := range map[string]struct {
-		sentAfter, arrivesAfter instant
-		want                    bool
-	}{"a lost packet": {ms, 200 * ms, true}, "a full link": {ms, 50 * ms, false}, "a frozen sender": {900 * ms, 900 * ms, false}} {
-		var p pulse
-		p.receive(stamps{Sent: ms}, 700*ms)
-		if got := p.wasHeldUp(stamps{Sent: ms + c.sentAfter}, 700*ms+c.arrivesAfter); got != c.want {
-			t.Errorf("after %s: %t", name, got)
-		}
-	}
-}
