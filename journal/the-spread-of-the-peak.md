@@ -105,6 +105,9 @@ Four other scenes of `verdict bench --go-client --deployed` ran side by side, wi
 | `regions`: p99, ms | 34.7, 33.8, 33.2 | 35.6, 33.2, 32.8 |
 | `switch-busy-core`: p99 while a node shares its core, ms | 10.5, 3.2, 3.3 | 7.4, 3.4, 2.8 |
 
+A later comparison, of `bd9d50c0` on another machine, is [in the manual](../docs/comparison.md). Its peak was 1.4 to 1.5 times PostgreSQL's, but **its p99 at 30,000 was 6.8 to 10 ms, and no better than PostgreSQL's.**
+We have not found out whether the machine or a later change made that difference.
+
 ## Wrong guesses
 
 - *"Stand-ins added work to the path."* Their cost was a rule that fired when it should not, and a count of slots outside runs showed that sooner than the profile.
