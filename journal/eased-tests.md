@@ -454,7 +454,7 @@ A second reader found it as strict: the script sets no limit on any time there, 
 
 An easier test replaced the known issue of links that all stall, while [a cure](giving-way.md#links-that-all-stall) stood. That cure and its tests are gone, and the known issue is back as it was.
 
-Three tests of the timed repeat went with it: `TestARoundDoesNotRepeatWhatMayStillBeInAQueue`, `TestARoundDoesNotRepeatWhatWaitsForSlowDisks` and `TestARoundThatReachesNoMajorityDoesNotKeepTheOthersWaitingByAskingAgain`.
+Three tests went with the timed repeat: `TestARoundDoesNotRepeatWhatMayStillBeInAQueue`, `TestARoundDoesNotRepeatWhatWaitsForSlowDisks` and `TestARoundThatReachesNoMajorityDoesNotKeepTheOthersWaitingByAskingAgain`.
 `TestARoundAsksAgainOnlyIfAConnectionBrokeOrForALaterRequest` now forbids any repeat for 3.7 s, where it forbade one for 0.5. The host's fake links now count a suspect as under 250 ms late unless a test says otherwise, so that the older tests still reach their rules.
 
 A second reader accepts the removals: the first two tested exceptions to a repeat that no longer exists, and the renamed test forbids the third's repeat for longer. The fake links' change was not read.
@@ -462,9 +462,10 @@ A second reader accepts the removals: the first two tested exceptions to a repea
 ## A count of allocations
 
 `TestAStrangersChainIsNotSearchedNorCheckedForEachRequest` failed once with 15 allocations. That count is the whole process's, and earlier tests leave goroutines behind.
-It now takes the least of four counts, which must still be zero. A chain that is checked again allocates in each.
+It now takes the least of four counts, which must still be zero. A chain that is checked again allocates in each. A second reader agrees.
 
 ## The answer after an attack
 
 `TestNoClientTakesANodePastOneGiB` waited, without limit, for one answer other than `429`, and then demanded that the next request win. Once, that got `429` again, as the node was still reading the attackers' calls.
-It now asks until it wins, and allows 7 s for that. So it has gained a limit, and no longer demands two admissions in a row. Its limit on memory is unchanged. This change has had no second reader.
+It now asks again after `429` or `503`, and must win within 7 s. So it has gained a limit, and no longer demands two admissions in a row. Its limit on memory is unchanged.
+A second reader found that our first form also passed over a wrong status, and that is mended.

@@ -51,9 +51,9 @@ With one segment in a hundred held up on every link, echoes are late as in an ov
 | and a stall is known by its silence | 3 | 0 | 6 to 13% |
 
 The notices of the fourth design stalled with the links, and lapsed. The fifth took two late probes as the sign of a stall. Small values that fill a slow link cause those too, and its windows then stayed open: 47% of the calls failed in an existing test.
-What only a lost packet causes is a *silence*: the sender's stamps go on, and nothing arrives for 175 ms. A full link keeps delivering, and a frozen node sends nothing. So a delay is left out only after two such silences on one link, and while neither node nor the link is busy (`QueueDelay`).
+What only a lost packet causes is a *silence*: the sender's stamps go on, and nothing arrives for 175 ms. A full link keeps delivering, and a frozen node sends nothing. So the last design left a delay out only after two such silences on one link, and while neither node nor the link was busy.
 
-The fifth design also failed 46 of 64 simulated overloads, because a simulated node did not know how much of its core it had used. It now does, as a real one does. The rule rests on that knowledge. On real processes that shared one core, the backlog of a freeze of 4 s was cleared 4.2 s after the thaw, in one run of the fifth design.
+The fifth design also failed 46 of 64 simulated overloads, because a simulated node did not know how much of its core it had used. It now does, as a real one does. The rule rested on that knowledge. On real processes that shared one core, the backlog of a freeze of 4 s was cleared 4.2 s after the thaw, in one run of the fifth design.
 
 **The rule was removed again; it is in `b631acee`.** A slow link falls silent too, as it fills. In 3 runs of 150 that passed for loss, the windows stayed open, and a fifth of the calls failed where they should have been shed.
 Demanding four silences cured that, in 250 runs, but was then too slow for real stalls in a third of the runs. We found no sign that tells the two apart reliably, so windows follow every delay, and this is a known issue.

@@ -185,7 +185,7 @@ func TestNoClientTakesANodePastOneGiB(t *testing.T) {
 
 			afterwards := proposal("afterwards", "v")
 			a, _ := c.ask(0, afterwards)
-			for ended := time.Now(); a.Status != http.StatusCreated && time.Since(ended) < answeredWithin; a, _ = c.ask(0, afterwards) {
+			for ended := time.Now(); (a.Status == http.StatusTooManyRequests || a.Status == http.StatusServiceUnavailable) && time.Since(ended) < answeredWithin; a, _ = c.ask(0, afterwards) {
 				time.Sleep(100 * time.Millisecond) // the node is still reading what was sent, and may refuse
 			}
 			if a.Status != http.StatusCreated || string(a.Value) != "v" {
