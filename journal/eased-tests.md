@@ -469,3 +469,9 @@ It now takes the least of four counts, which must still be zero. A chain that is
 `TestNoClientTakesANodePastOneGiB` waited, without limit, for one answer other than `429`, and then demanded that the next request win. Once, that got `429` again, as the node was still reading the attackers' calls.
 It now asks again after `429` or `503`, and must win within 7 s. So it has gained a limit, and no longer demands two admissions in a row. Its limit on memory is unchanged.
 A second reader found that our first form also passed over a wrong status, and that is mended.
+
+## A whole disk that counts as lost
+
+In one regrouping seed a new holder was killed after its claim, and so came to count as a lost disk. Two others were rolled back, and all lost power. The nodes then asked for a `vouch` for that holder, as the manual says.
+The simulated operator refused, since it vouches only for disks that have lost nothing, and took "counts as lost" for "has lost". It now vouches for such a disk if more than a minority count as lost.
+The seed, the judge and its deadline are unchanged, and that run now recovers. This change has had no second reader.

@@ -175,7 +175,7 @@ func (a action) failInNewCluster() bool {
 		a.world.reboot(m, true)
 		m.harm.rebooted = true
 	case "wipe":
-		m.data.Root, m.harm.lossy = disk.NewDirectory(), true
+		m.data.Root, m.harm = disk.NewDirectory(), m.harm.and(harm{lossy: true})
 	}
 	time.Sleep(pick(a.r, 0, 20*time.Millisecond, 3*time.Second))
 	a.start(m, m.file)

@@ -55,6 +55,7 @@ type harm struct {
 	rotten   bool // it may not have met the damage yet
 	mayExit  bool // a call to its disk has failed
 	moved    bool // it is lossy only in that its files are copies, so it is behind and must still hold all its records
+	counted  bool // it is lossy only in that it counts as a lost disk, for a claim on which it has not voted. Its files are whole
 }
 
 // snapshot is a copy of a machine's devices.

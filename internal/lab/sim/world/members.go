@@ -296,6 +296,7 @@ func (w *world) noteGrants(layout *topology.Map) {
 			}
 			claimed := holder == move.To && header.Epoch[move.Seat].Term == holder.Term
 			if n, _ := layout.Node(holder.Node); (w.leaving(m) || !n.TakesSeats() || holder == seat.Skipped) && !header.Joined && (claimed || holder == seat.Skipped) {
+				m.harm.counted = m.harm.counted || !m.harm.lossy
 				m.harm.lossy, w.skippedAHolder = true, w.skippedAHolder || !claimed
 			}
 		}

@@ -239,7 +239,13 @@ func (w *world) mayVouchFor(m *machine) bool {
 			}
 		}
 	}
-	return rebooted && !m.harm.lossy
+	return rebooted && w.isVouchable(m)
+}
+
+// isVouchable reports whether a machine's disk has lost nothing. One that only counts as lost is left out while the others are enough.
+func (w *world) isVouchable(m *machine) bool {
+	lossy, _ := w.losses()
+	return !m.harm.lossy || m.harm.counted && lossy > w.tolerance()
 }
 
 // vouch is honest: it names only disks that have lost nothing.
@@ -254,7 +260,7 @@ func (a action) vouch() {
 func (w *world) vouchFor(m *machine) {
 	var also []string
 	for _, other := range w.machines {
-		if !other.harm.lossy {
+		if w.isVouchable(other) {
 			also = append(also, other.name)
 		}
 	}

@@ -150,7 +150,7 @@ func (h harm) rolledBack() bool { return h.silently && h.rebooted }
 
 func (h harm) and(more harm) harm {
 	moved := (h.moved || more.moved) && h.lossy == h.moved && more.lossy == more.moved
-	return harm{h.lossy || more.lossy, h.silently || more.silently, h.rebooted || more.rebooted, h.rotten || more.rotten, h.mayExit || more.mayExit, moved}
+	return harm{h.lossy || more.lossy, h.silently || more.silently, h.rebooted || more.rebooted, h.rotten || more.rotten, h.mayExit || more.mayExit, moved, h.counted && !more.lossy}
 }
 
 // losses counts the machines that may have lost data, and those among them that were rolled
