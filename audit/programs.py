@@ -49,7 +49,7 @@ def with_a_clock_to_set():
 
 def replays():
     """P6, P89, P91: four planted bugs, drawn from those with short traces, are found, shrunk and replayed."""
-    table = re.findall(r"^\| \*\*([\w-]+)\*\*.*`replicas=3 .*\| (\d+) \|$", (ROOT / "docs/planted-bugs.md").read_text(), re.M)
+    table = re.findall(r"^\| \*\*([\w-]+)\*\*.*`replicas=3 .*\| (\d+) \|$", (ROOT / "internal/lab/plant/bugs/README.md").read_text(), re.M)
     bugs = ["vote-before-flush", *random.Random(os.environ["FRESH_SEED"]).sample([bug for bug, steps in table if int(steps) <= 12 and bug != "vote-before-flush"], 3)]
     Path("data.bugs").mkdir()
     small = "check", "--replicas", 3, "--proposers", 2, "--crashes", 1

@@ -20,7 +20,7 @@ wiped nodes catch up too quickly to be caught out; only the story that holds thr
 Two more cases were found on paper, and are closed in `replica/attestation.go`. A replica that has just caught up votes
 while its copy still waits for the flush, so its disk may lack what it knows; no test reaches that window. And a node
 that has lost its seat may not know yet, so the epochs of the three are compared as in a read. The model checker did not
-drive either rule then. `verdict check --export` now does, and finds a [planted bug](../docs/planted-bugs.md) in each.
+drive either rule then. `verdict check --export` now does, and finds a [planted bug](../internal/lab/plant/bugs/README.md) in each.
 
 ## Pages in order, rather than the copying that exists
 

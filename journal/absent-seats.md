@@ -123,7 +123,7 @@ The merging search took two minutes without any fault. New rungs cost a plain ch
 
 These had not ended after seven minutes by the clock, and are only sampled: the marking itself at five replicas beside two rollbacks, two absences in turn, and a seal beside an absence and a rollback.
 
-Of thirteen planted bugs, the plain rungs turn eight into a broken promise, and those are [kept](../docs/planted-bugs.md). The other five break only a lemma in the samples, which fails a check too:
+Of thirteen planted bugs, the plain rungs turn eight into a broken promise, and those are [kept](../internal/lab/plant/bugs/README.md). The other five break only a lemma in the samples, which fails a check too:
 a copy that is announced before its flush, an absent witness, an absent source, a late reply that is not struck out, and a catch-up with too few disks.
 Two lemmas are new, and an old one no longer counts an absent seat among those that know of a claim. Without that change nothing found the absent source.
 

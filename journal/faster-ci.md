@@ -18,7 +18,7 @@ The figures below are single runs on a crowded machine, with a load of 60 to 200
 | Reuse a proof whose inputs have not changed | the job's cost | one `go list` |
 
 A hunt in one rung does not show that the bug lets the earlier rungs end. So `.ci/run all` still climbs the whole ladder with every bug. The record of rungs is the
-table in `docs/planted-bugs.md`. A line in each diff would have said the same thing twice.
+table in `internal/lab/plant/bugs/README.md`. A line in each diff would have said the same thing twice.
 
 What a proof reads is listed in its job, and the imports are found by `go list`. The job `checker` runs the whole program, whose imports change with nearly every commit. It lists only the
 files of its two commands, and checks that those compile alone. The store's long tests use goroutines and real files, so they are never reused.

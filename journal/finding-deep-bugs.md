@@ -2,7 +2,7 @@
 
 This entry is about the sampler, which tries random schedules where no complete search finishes.
 [docs/checker.md](../docs/checker.md) explains the *ladder* and its *rungs*, and
-[docs/planted-bugs.md](../docs/planted-bugs.md) the bugs that we put in on purpose to test it.
+[internal/lab/plant/bugs/README.md](../internal/lab/plant/bugs/README.md) the bugs that we put in on purpose to test it.
 
 ## The problem
 

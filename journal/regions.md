@@ -59,7 +59,7 @@ slots, as a restart already was.
   have used the new id without copying. Found on paper, while writing the proof into the comment.
 
 The checker drives a change of homes with crashes, lost disks and moves (`--rehome`), the simulation draws such changes,
-and both find the bugs that are planted in these rules ([planted-bugs.md](../docs/planted-bugs.md)).
+and both find the bugs that are planted in these rules ([planted bugs](../internal/lab/plant/bugs/README.md)).
 
 ## Against the aim
 

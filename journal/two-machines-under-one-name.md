@@ -74,4 +74,4 @@ The cost falls on a node that restarts without having closed its connections: it
 ## Showing that the searches can fail
 
 On the code before the fix, sampling at three replicas found the hidden claim after 40,378 runs, and the new holder's after 40,406. The retired replica, planted again, was not found in 400,000 runs
-with a whole change of members. With `--spared --reseated`, which starts after the spare has caught up, it took 2,207. Each rule but the doubt of a term that began without the disk has a [planted bug](../docs/planted-bugs.md).
+with a whole change of members. With `--spared --reseated`, which starts after the spare has caught up, it took 2,207. Each rule but the doubt of a term that began without the disk has a [planted bug](../internal/lab/plant/bugs/README.md).

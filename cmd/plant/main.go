@@ -17,7 +17,7 @@ import (
 
 const usage = `Usage:
   go run ./cmd/plant BUG [FLAGS]         plant a bug, run "verdict check FLAGS", and show the trace
-  go run ./cmd/plant record              bring the table in docs/planted-bugs.md up to date
+  go run ./cmd/plant record              bring the table in internal/lab/plant/bugs/README.md up to date
   go run ./cmd/plant record BUG [RUNG]   record one bug again; RUNG saves the climb to it
 
 BUG is a .diff file of your own (see internal/lab/plant), or one of these:

@@ -43,7 +43,7 @@ var (
 	// needs. Give them to measure how often a bug shows (journal/simulating-whole-nodes.md).
 	keepGoing = pflag.Bool("keep-going", false, "with --seeds, list every seed that fails")
 	budget    = pflag.Duration("budget", 0, "with --seeds, stop after so long")
-	bugFile   = pflag.String("plant", "", "plant the bug in a .diff `FILE` first; see docs/planted-bugs.md")
+	bugFile   = pflag.String("plant", "", "plant the bug in a .diff `FILE` first; see internal/lab/plant/bugs/README.md")
 	without   = pflag.StringSlice("without", nil, "skip these steps, and leave these constants as shipped")
 	// --overload gains nothing. It is off since such a seed takes thirty times as long as another. Give it after a change
 	// to flow control (journal/an-overload-ends-with-its-cause.md).

@@ -1,5 +1,5 @@
 // Package commit is two-phase commit, with one plausible mistake in it. It stands
-// for your own protocol in docs/check-your-protocol.md, and knows nothing of the checker.
+// for your own protocol in check/README.md, and knows nothing of the checker.
 package commit
 
 // Message is what nodes send each other. Commit and Abort are also the outcomes.

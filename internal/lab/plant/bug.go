@@ -87,7 +87,7 @@ func Parse(name, text string) (Bug, error) {
 		return Bug{}, fmt.Errorf("bug %s: want a description, then a line \"--- FILE\" and a diff", name)
 	}
 	if strings.Contains(text, "\n@@ ") {
-		return Bug{}, fmt.Errorf("bug %s: this is git's form of diff; keep only \"--- FILE\" and the changed lines, as docs/planted-bugs.md shows", name)
+		return Bug{}, fmt.Errorf("bug %s: this is git's form of diff; keep only \"--- FILE\" and the changed lines, as internal/lab/plant/bugs/README.md shows", name)
 	}
 	for _, part := range parts[1:] {
 		h, err := parseHunk(part)

@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-// Table is the table that ends docs/planted-bugs.md. It is also the record of where to hunt each bug.
+// Table is the table that ends bugs/README.md. It is also the record of where to hunt each bug.
 type Table struct {
 	Rows        map[string]Row // by the bug's name
 	path, above string
@@ -32,7 +32,7 @@ func ReadTable(ctx context.Context) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	path := filepath.Join(root, "docs", "planted-bugs.md")
+	path := filepath.Join(root, "internal", "lab", "plant", "bugs", "README.md")
 	page, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err

@@ -52,7 +52,7 @@ var wholeLadder = sync.OnceValue(func() []rung {
 	return withoutRepeats(withEveryPair(slices.Concat(firstMinute(proved), hardCases(), sampled, wideMixes())))
 })
 
-// firstMinute has the rungs that find the most for their cost: docs/planted-bugs.md shows which catches what.
+// firstMinute has the rungs that find the most for their cost: internal/lab/plant/bugs/README.md shows which catches what.
 func firstMinute(grid []rung) []rung {
 	return slices.Concat(
 		basic(proofs(tiny)), proofs(calms[:2]), // a duel, or a group that never forms, could make later searches endless
