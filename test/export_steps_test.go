@@ -59,24 +59,24 @@ func TestAnExportDoesNotBeginWithoutTheSealsOfEveryGroupUnlessItMarksGaps(t *tes
 	c := startClusterOf(t, local.Config{Nodes: 4, Groups: 8})
 	layout, err := topology.Load(c.File)
 	c.check(err)
-	steward, apart := c.stewardAndSlotApart()
+	coordinator, apart := c.coordinatorAndSlotApart()
 	kept := "kept"
 	for layout.GroupOf(kept) != topology.ControlGroup {
 		kept += "x"
 	}
-	c.expect(steward, proposal(kept, "v"), http.StatusCreated, "v")
+	c.expect(coordinator, proposal(kept, "v"), http.StatusCreated, "v")
 	c.output("seal", "--yes", "old/")
-	var stewards, others []int
+	var coordinators, others []int
 	for _, seat := range layout.Groups[layout.GroupOf(apart)] {
 		if _, is := layout.SeatOf(topology.ControlGroup, seat.Node); is {
-			stewards = append(stewards, int(seat.Node)-1)
+			coordinators = append(coordinators, int(seat.Node)-1)
 		} else {
 			others = append(others, int(seat.Node)-1)
 		}
 	}
-	c.do("kill", stewards[0], others[0])
+	c.do("kill", coordinators[0], others[0])
 	file := filepath.Join(t.TempDir(), "export")
-	export := []string{"export", "--endpoints", c.Nodes[steward].Addr, "--cluster-id", layout.Cluster.String(), "--timeout", "5s", "--output", file}
+	export := []string{"export", "--endpoints", c.Nodes[coordinator].Addr, "--cluster-id", layout.Cluster.String(), "--timeout", "5s", "--output", file}
 	c.exits(4, "has confirmed its seals", export...)
 	c.exits(4, "has confirmed its seals", append(export, "--skip-stopped")...)
 	text, err := os.ReadFile(file)

@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/local"
-	"github.com/verdict-project/verdict/internal/node/ticket"
+	"github.com/verdict-project/verdict/internal/node/cmdtoken"
 )
 
 // The connections stay open, as they do behind a relay, or while the caller's hang-up is on its way.
-func TestAnOrderWithoutATicketIsNotTakenOnceItsCallerHasGivenUp(t *testing.T) {
+func TestAnOrderWithoutATokenIsNotTakenOnceItsCallerHasGivenUp(t *testing.T) {
 	t.Parallel()
 	c := startClusterOf(t, local.Config{Nodes: 3, Groups: 2})
 	const set = "/v1/books/retention/set?prefix=pay/&keep_seconds=1&watermark=2020-01-01T00:00:00Z"
@@ -36,11 +36,11 @@ func TestAnOrderWithoutATicketIsNotTakenOnceItsCallerHasGivenUp(t *testing.T) {
 		for end := time.Now().Add(time.Minute); status != http.StatusOK; time.Sleep(10 * time.Millisecond) {
 			request, err := http.NewRequest(http.MethodPost, "http://"+c.Endpoints()[2]+path, nil)
 			c.check(err)
-			request.Header.Set(ticket.Header, given)
+			request.Header.Set(cmdtoken.Header, given)
 			answer, err := http.DefaultClient.Do(request)
 			c.check(err)
 			c.check(answer.Body.Close())
-			if given, status = cmp.Or(answer.Header.Get(ticket.Header), given), answer.StatusCode; time.Now().After(end) {
+			if given, status = cmp.Or(answer.Header.Get(cmdtoken.Header), given), answer.StatusCode; time.Now().After(end) {
 				t.Fatalf("a caller that shows the ticket of its refusal gets %d", status)
 			}
 		}

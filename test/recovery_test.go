@@ -253,14 +253,14 @@ func TestARecoveredClusterExportsTheSealsWhoseReceiptsAreLost(t *testing.T) {
 	c := startClusterOf(t, local.Config{Nodes: 4, Groups: 8})
 	layout, err := topology.Load(c.File)
 	c.check(err)
-	var stewards []int
+	var coordinators []int
 	for _, seat := range layout.Groups[topology.ControlGroup] {
-		stewards = append(stewards, int(seat.Node)-1)
+		coordinators = append(coordinators, int(seat.Node)-1)
 	}
-	c.do("kill", stewards[0]) // so that the seal needs the fourth node
+	c.do("kill", coordinators[0]) // so that the seal needs the fourth node
 	c.output("seal", "--yes", "day/")
-	c.do("kill", slices.Delete([]int{0, 1, 2, 3}, stewards[0], stewards[0]+1)...)
-	c.do("wipe", stewards...)
+	c.do("kill", slices.Delete([]int{0, 1, 2, 3}, coordinators[0], coordinators[0]+1)...)
+	c.do("wipe", coordinators...)
 	if c.recoverWithLoss(); !c.carriesSeal() {
 		t.Error("every group has the seal, and a cluster that is restored from this one would not")
 	}
@@ -285,7 +285,7 @@ func TestARecoveredClusterExportsNoSealThatWaitsForAnImport(t *testing.T) {
 func TestASecondRecoveryLeavesOutTheSealsThatStillWaitForAnImport(t *testing.T) {
 	t.Parallel()
 	c := startClusterOf(t, local.Config{Nodes: 4, Groups: 8})
-	kept, slot := c.stewardAndSlotApart()
+	kept, slot := c.coordinatorAndSlotApart()
 	c.expect(0, proposal(slot, "capture"), http.StatusCreated, "capture")
 	c.output("seal", "--yes", "pay")
 	export := c.exportToFile()
@@ -314,7 +314,7 @@ func TestASecondRecoveryLeavesOutTheSealsThatStillWaitForAnImport(t *testing.T) 
 func TestSealLaterTakesBackTheSealsThatAnEarlierRecoveryImposed(t *testing.T) {
 	t.Parallel()
 	c := startClusterOf(t, local.Config{Nodes: 4, Groups: 8})
-	kept, slot := c.stewardAndSlotApart()
+	kept, slot := c.coordinatorAndSlotApart()
 	layout, err := topology.Load(c.File)
 	c.check(err)
 	nameIn := func(group uint32, name string) string {
@@ -421,15 +421,15 @@ func TestARecoveredClusterFinishesAHalfDoneSeal(t *testing.T) {
 	c.expect(0, read("logs/j/once/1"), http.StatusOK, result)
 }
 
-// stewardAndSlotApart returns a node of the control group, and a slot that it does not hold.
-func (c *cluster) stewardAndSlotApart() (node int, slot string) {
+// coordinatorAndSlotApart returns a node of the control group, and a slot that it does not hold.
+func (c *cluster) coordinatorAndSlotApart() (node int, slot string) {
 	layout, err := topology.Load(c.File)
 	c.check(err)
-	steward := layout.Groups[topology.ControlGroup][0].Node
-	for slot = "payment"; slices.Contains(layout.GroupsOf(steward), layout.GroupOf(slot)); {
+	coordinator := layout.Groups[topology.ControlGroup][0].Node
+	for slot = "payment"; slices.Contains(layout.GroupsOf(coordinator), layout.GroupOf(slot)); {
 		slot += "x"
 	}
-	return int(steward) - 1, slot
+	return int(coordinator) - 1, slot
 }
 
 // loseAllDisksBut stops a cluster of four.
@@ -444,7 +444,7 @@ func (c *cluster) loseAllDisksBut(kept int) {
 func TestARecoveryKeepsASlotRetiredOfWhichOnlyTheReceiptIsLeft(t *testing.T) {
 	t.Parallel()
 	c := startClusterOf(t, local.Config{Nodes: 4, Groups: 8})
-	kept, slot := c.stewardAndSlotApart()
+	kept, slot := c.coordinatorAndSlotApart()
 	c.output("retire", "--yes", "--slot", slot)
 	c.loseAllDisksBut(kept)
 	c.recoverWithLoss()

@@ -20,7 +20,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/workload"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -88,7 +88,7 @@ func TestAShortRetentionBoundsTheDiskUnderFaultsAndNoLateRivalWins(t *testing.T)
 		at, length := seal.TimeOf(strings.TrimPrefix(slot, "kept/"))
 		return time.UnixMilli(int64(at)).Add(keep), length > 0
 	}})
-	_, err := operator.SetRule(t.Context(), books.Rule{Prefix: "kept/", KeepSeconds: int64(keep.Seconds()), Watermark: time.Now().Add(-keep)})
+	_, err := operator.SetRule(t.Context(), retention.Rule{Prefix: "kept/", KeepSeconds: int64(keep.Seconds()), Watermark: time.Now().Add(-keep)})
 	c.check(err)
 	c.expect(0, proposal("kept/0000-no-time", "v"), 201, "v")
 
@@ -106,10 +106,10 @@ func TestAShortRetentionBoundsTheDiskUnderFaultsAndNoLateRivalWins(t *testing.T)
 		for _, step := range fault {
 			c.do(step, i%5)
 		}
-		order, began := books.Order{Span: stream.Span{Span: seal.Prefix(fmt.Sprint("day/", c.day.Add(1)-1, "/"))}, Retire: i%4 == 3}, time.Now()
+		order, began := retention.Order{Span: stream.Span{Span: seal.Prefix(fmt.Sprint("day/", c.day.Add(1)-1, "/"))}, Retire: i%4 == 3}, time.Now()
 		confirmed := c.record.Close(history.Closing{Retires: order.Retire, From: func(slot string) (time.Time, bool) { return began, order.Span.Contains(slot) }})
 		operator.ChooseAgain()
-		_, err := operator.Carry(ctx, order, func(books.Progress) {})
+		_, err := operator.Carry(ctx, order, func(retention.Progress) {})
 		c.check(err)
 		confirmed()
 		for time.Since(began) < round/2 {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 )
 
 type importOptions struct {
@@ -201,7 +201,7 @@ func (o *importOptions) check(ctx context.Context, cluster *admin.Client, inputs
 			return cluster.CheckSpares(ctx, note, o.yes)
 		}
 		read, err := readBooks()
-		return cmp.Or(err, books.Contents(read).CheckSeal(*note.Sealed))
+		return cmp.Or(err, retention.Contents(read).CheckSeal(*note.Sealed))
 	}
 	checked, err := importer.Check(ctx, inputs...)
 	if err != nil {
@@ -209,7 +209,7 @@ func (o *importOptions) check(ctx context.Context, cluster *admin.Client, inputs
 	} else if err := connect(); err != nil {
 		checked.Close()
 		return nil, err
-	} else if layout.BridgesAtOpening() {
+	} else if layout.FillsGapsAtOpening() {
 		checked.NameLogs = cluster.NameLogs
 	}
 	return checked, nil

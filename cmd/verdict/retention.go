@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/internal/admin"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 )
 
 func newRetentionCommand() *cobra.Command {
@@ -66,7 +66,7 @@ func newSetRetentionCommand(long string) *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Slots under %q are kept for %s, by the time in their names.\n", rule.Prefix, admin.PeriodText(rule.Keep()))
-			_, err = carry(cmd, cluster, books.Order{Span: rule.Span(), Retire: true}) // the first step, which the rule would take by itself
+			_, err = carry(cmd, cluster, retention.Order{Span: rule.Span(), Retire: true}) // the first step, which the rule would take by itself
 			return err
 		},
 	}
@@ -80,7 +80,7 @@ func newSetRetentionCommand(long string) *cobra.Command {
 }
 
 // parseRule takes the first watermark from this machine's clock. The node lowers it to its own, or refuses it.
-func parseRule(prefix, period string) (books.Rule, error) {
+func parseRule(prefix, period string) (retention.Rule, error) {
 	keep, err := time.ParseDuration(period)
 	if digits, inDays := strings.CutSuffix(period, "d"); inDays {
 		var days uint64
@@ -88,9 +88,9 @@ func parseRule(prefix, period string) (books.Rule, error) {
 		keep = time.Duration(days) * 24 * time.Hour
 	}
 	if err != nil || keep%time.Second != 0 {
-		return books.Rule{}, fmt.Errorf("%q is no period of whole days, hours, minutes or seconds, such as 365d, 12h, 30m or 90s", period)
+		return retention.Rule{}, fmt.Errorf("%q is no period of whole days, hours, minutes or seconds, such as 365d, 12h, 30m or 90s", period)
 	}
-	rule := books.Rule{Prefix: prefix, KeepSeconds: int64(keep / time.Second), Watermark: time.Now().Add(-keep).Truncate(time.Millisecond)}
+	rule := retention.Rule{Prefix: prefix, KeepSeconds: int64(keep / time.Second), Watermark: time.Now().Add(-keep).Truncate(time.Millisecond)}
 	return rule, rule.Check()
 }
 

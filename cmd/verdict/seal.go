@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/internal/admin"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -82,17 +82,17 @@ func (o *orderOptions) command(cmd *cobra.Command) *cobra.Command {
 	return cmd
 }
 
-func (o *orderOptions) order(cmd *cobra.Command, args []string) (books.Order, error) {
+func (o *orderOptions) order(cmd *cobra.Command, args []string) (retention.Order, error) {
 	query := url.Values{"prefix": args}
 	switch {
 	case o.fixedWidth && !cmd.Flags().Changed("before"):
-		return books.Order{}, usagef("--fixed-width goes with --before")
+		return retention.Order{}, usagef("--fixed-width goes with --before")
 	case o.all && len(args) == 0:
 		query = url.Values{"all": {"true"}}
 	case o.slot && len(args) == 1:
 		query = url.Values{"name": args}
 	case o.all || len(args) == 0 || args[0] == "":
-		return books.Order{}, usagef("give either a PREFIX that is not empty, or --all for the whole cluster")
+		return retention.Order{}, usagef("give either a PREFIX that is not empty, or --all for the whole cluster")
 	case cmd.Flags().Changed("before"):
 		if query.Set("before", o.before); o.fixedWidth {
 			query.Set("fixed_width", "true")
@@ -139,10 +139,10 @@ func (o *orderOptions) run(cmd *cobra.Command, args []string) error {
 	return printAs(cmd.OutOrStdout(), o.json, receipt, text)
 }
 
-func carry(cmd *cobra.Command, cluster *admin.Client, order books.Order) (books.Receipt, error) {
+func carry(cmd *cobra.Command, cluster *admin.Client, order retention.Order) (retention.Receipt, error) {
 	meter := newMeter(cmd)
 	defer meter.clear()
-	return cluster.Carry(cmd.Context(), order, func(p books.Progress) {
+	return cluster.Carry(cmd.Context(), order, func(p retention.Progress) {
 		meter.set(int64(p.Done), int64(max(p.Groups, 1)), fmt.Sprintf("%s: %d of %d groups. %s", p.Step, p.Done, p.Groups, p.Trouble))
 	})
 }

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/verdict-project/verdict/internal/admin"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -51,7 +51,7 @@ func (s *shutOut) send(ctx context.Context, batch []byte) (admin.Imported, error
 	if err != nil {
 		return result, err
 	}
-	retirements, seals := books.Contents(read).Retirements(), books.Contents(read).Seals()
+	retirements, seals := retention.Contents(read).Retirements(), retention.Contents(read).Seals()
 	again := map[*int][][]byte{}
 	for slot, line := range undated {
 		loosely := func(span stream.Span) bool { return span.IsLoose() && span.Contains(slot) }

@@ -19,10 +19,10 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node/cmdtoken"
 	"github.com/verdict-project/verdict/internal/node/diagnosis"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/members"
-	"github.com/verdict-project/verdict/internal/node/ticket"
 )
 
 // Client reaches a cluster through some of its nodes. Until its Cluster is set, it is for one goroutine.
@@ -122,7 +122,7 @@ func (c *Client) FollowChange(ctx context.Context, change topology.ChangeRequest
 
 func (c *Client) askForChange(ctx context.Context, change topology.ChangeRequest, follows bool) (members.Progress, error) {
 	request, _ := json.Marshal(change) // strings always encode
-	t := ticket.New(c.Timeout)
+	t := cmdtoken.New(c.Timeout)
 	t.Follows = follows || change.Await != nil
 	return decode[members.Progress](c.order(ctx, t, "/v1/members", request))
 }
@@ -156,8 +156,8 @@ func (c *Client) call(ctx context.Context, method, address, path string, body []
 	defer cancel()
 	as := c.Access
 	as.Cluster = c.Cluster
-	if t, is := ctx.Value(ticketKey{}).(*ticket.Ticket); is && method == http.MethodPost {
-		as.Header = http.Header{ticket.Header: {t.String()}}
+	if t, is := ctx.Value(tokenKey{}).(*cmdtoken.Token); is && method == http.MethodPost {
+		as.Header = http.Header{cmdtoken.Header: {t.String()}}
 	}
 	var resp *http.Response
 	var err error
@@ -177,7 +177,7 @@ func (c *Client) call(ctx context.Context, method, address, path string, body []
 	if resp.StatusCode >= http.StatusMultipleChoices {
 		problem := struct{ Detail string }{"is this a Verdict node?"}
 		_ = json.NewDecoder(resp.Body).Decode(&problem) // a proxy's page has no detail
-		return nil, &refusal{resp.StatusCode, fmt.Sprintf("%s says %s: %s", address, resp.Status, problem.Detail), resp.Header.Get(ticket.Header)}
+		return nil, &refusal{resp.StatusCode, fmt.Sprintf("%s says %s: %s", address, resp.Status, problem.Detail), resp.Header.Get(cmdtoken.Header)}
 	}
 	if cluster == "" {
 		return nil, fmt.Errorf("%s: %w", address, access.ErrUnnamed)
@@ -192,7 +192,7 @@ func (c *Client) call(ctx context.Context, method, address, path string, body []
 type refusal struct {
 	status int
 	text   string
-	ticket string // a newer one, with which to ask again
+	token  string // a newer one, with which to ask again
 }
 
 func (r *refusal) Error() string { return r.text }
@@ -200,11 +200,11 @@ func (r *refusal) Error() string { return r.text }
 // retryGap is the rest between two tries of a request.
 const retryGap = 100 * time.Millisecond
 
-// ticketKey is for the ticket in the context of an order's calls.
-type ticketKey struct{}
+// tokenKey is for the token in the context of an order's calls.
+type tokenKey struct{}
 
-// order is callAny for a request that would do harm if it took effect late or twice. It keeps the ticket up to date.
-func (c *Client) order(ctx context.Context, t *ticket.Ticket, path string, body []byte) ([]byte, error) {
+// order is callAny for a request that would do harm if it took effect late or twice. It keeps the token up to date.
+func (c *Client) order(ctx context.Context, t *cmdtoken.Token, path string, body []byte) ([]byte, error) {
 	const leastTries = 4 // so that a silent node, which takes a whole Timeout, leaves time for the next
 	for spent := time.Duration(0); ; {
 		began := time.Now()
@@ -217,11 +217,11 @@ func (c *Client) order(ctx context.Context, t *ticket.Ticket, path string, body 
 	}
 }
 
-// present sends an order with its ticket until one node answers, and reports whether that has renewed the ticket instead.
-func (c *Client) present(ctx context.Context, t *ticket.Ticket, path string, body []byte) (answer []byte, renewed bool, err error) {
-	answer, err = c.callAny(context.WithValue(ctx, ticketKey{}, t), http.MethodPost, path, body)
+// present sends an order with its token until one node answers, and reports whether that has renewed the token instead.
+func (c *Client) present(ctx context.Context, t *cmdtoken.Token, path string, body []byte) (answer []byte, renewed bool, err error) {
+	answer, err = c.callAny(context.WithValue(ctx, tokenKey{}, t), http.MethodPost, path, body)
 	if r, refused := errors.AsType[*refusal](err); refused {
-		if newer, bad := ticket.Parse(r.ticket); bad == nil {
+		if newer, bad := cmdtoken.Parse(r.token); bad == nil {
 			*t, renewed = newer, true
 		}
 	}

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/seal"
-	"github.com/verdict-project/verdict/internal/node/books"
-	"github.com/verdict-project/verdict/internal/node/ticket"
+	"github.com/verdict-project/verdict/internal/node/cmdtoken"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/store/usage"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -21,7 +21,7 @@ import (
 // This file has both ends of the requests that seal, retire and set retention rules.
 
 // Books is all that has been ordered in a cluster.
-type Books books.Contents
+type Books retention.Contents
 
 // Books returns the retention rules, and every seal and retirement that was ordered.
 func (c *Client) Books(ctx context.Context) (Books, error) {
@@ -30,7 +30,7 @@ func (c *Client) Books(ctx context.Context) (Books, error) {
 
 const settlePath = "/v1/books/settle"
 
-// Settle is [books.Keeper.Settle]. It reports false if the node is of a release that cannot do that.
+// Settle is [retention.Coordinator.Settle]. It reports false if the node is of a release that cannot do that.
 func (c *Client) Settle(ctx context.Context) (settled bool, _ error) {
 	_, err := c.callAny(ctx, http.MethodPost, settlePath, nil)
 	if lacksRoute(err) {
@@ -51,7 +51,7 @@ func (c *Client) Estimate(ctx context.Context, span stream.Span) (usage.Size, er
 
 // ParseOrder reads the query of a seal or a retirement. The whole cluster is all=true, since an empty prefix is more
 // often a variable that was not set.
-func ParseOrder(query url.Values, retire bool) (o books.Order, err error) {
+func ParseOrder(query url.Values, retire bool) (o retention.Order, err error) {
 	option, query := orderOptions[retire], maps.Clone(query)
 	take := func(name string) bool {
 		set := slices.Equal(query[name], []string{"true"})
@@ -61,7 +61,7 @@ func ParseOrder(query url.Values, retire bool) (o books.Order, err error) {
 		return set
 	}
 	chosen, fixed := take(option), query.Has("before") && take(fixedWidth)
-	o = books.Order{Span: stream.Span{Span: seal.Prefix("")}, Retire: retire && !chosen, RetireIfEmpty: retire && chosen}
+	o = retention.Order{Span: stream.Span{Span: seal.Prefix("")}, Retire: retire && !chosen, RetireIfEmpty: retire && chosen}
 	if query.Encode() == "all=true" {
 		return o, nil
 	}
@@ -79,7 +79,7 @@ func ParseOrder(query url.Values, retire bool) (o books.Order, err error) {
 // orderOptions has the switch of a retirement, and that of a seal. A partial seal restores what a retirement with if_empty has left.
 var orderOptions = map[bool]string{true: "if_empty", false: "partial"}
 
-func orderPath(o books.Order, statesWidth bool) string {
+func orderPath(o retention.Order, statesWidth bool) string {
 	path, query, retires := "/v1/books/seal?", o.Span.OrderQuery(), o.Retire || o.RetireIfEmpty
 	if retires {
 		path = "/v1/books/retire?"
@@ -98,28 +98,28 @@ func orderPath(o books.Order, statesWidth bool) string {
 
 // Carry gives an order, and waits for its receipt. It tells report how far the order has come, about once a second. If
 // that is no further after the client's Timeout, it fails with an UnavailableError, and the cluster goes on by itself.
-func (c *Client) Carry(ctx context.Context, o books.Order, report func(books.Progress)) (books.Receipt, error) {
-	t := ticket.New(c.Timeout)
-	var last books.Progress
+func (c *Client) Carry(ctx context.Context, o retention.Order, report func(retention.Progress)) (retention.Receipt, error) {
+	t := cmdtoken.New(c.Timeout)
+	var last retention.Progress
 	for moved, taken := time.Now(), false; ; taken = true {
-		p, err := decode[books.Progress](c.order(ctx, t, orderPath(o, true), nil))
+		p, err := decode[retention.Progress](c.order(ctx, t, orderPath(o, true), nil))
 		if lacksFixedWidth(err) {
-			p, err = decode[books.Progress](c.order(ctx, t, orderPath(o, false), nil))
+			p, err = decode[retention.Progress](c.order(ctx, t, orderPath(o, false), nil))
 		}
 		_, unavailable := errors.AsType[UnavailableError](err)
 		switch {
 		case err != nil && taken:
-			return books.Receipt{}, fmt.Errorf("%w\n%s", err, goesOn)
+			return retention.Receipt{}, fmt.Errorf("%w\n%s", err, goesOn)
 		case unavailable:
-			return books.Receipt{}, fmt.Errorf("%w\nThe order may have been taken: run the same command again, or 'verdict books' to settle that", err)
+			return retention.Receipt{}, fmt.Errorf("%w\nThe order may have been taken: run the same command again, or 'verdict books' to settle that", err)
 		case err != nil:
-			return books.Receipt{}, err
+			return retention.Receipt{}, err
 		case p.Receipt != nil:
 			return *p.Receipt, nil
 		case p.Trouble == "" || p.Step != last.Step || p.Done > last.Done:
 			moved = time.Now()
 		case time.Since(moved) > c.Timeout:
-			return books.Receipt{}, UnavailableError{fmt.Errorf("%s has ended in %d of %d groups: %s\n%s", p.Step, p.Done, p.Groups, p.Trouble, goesOn)}
+			return retention.Receipt{}, UnavailableError{fmt.Errorf("%s has ended in %d of %d groups: %s\n%s", p.Step, p.Done, p.Groups, p.Trouble, goesOn)}
 		}
 		last = p
 		report(p)
@@ -128,14 +128,14 @@ func (c *Client) Carry(ctx context.Context, o books.Order, report func(books.Pro
 
 const goesOn = "The cluster goes on with the order by itself. Run the same command again to wait for it"
 
-// SetRule is [books.Keeper.SetRule].
-func (c *Client) SetRule(ctx context.Context, rule books.Rule) (books.Rule, error) {
-	return c.setRule(ctx, ticket.New(c.Timeout), rule)
+// SetRule is [retention.Coordinator.SetRule].
+func (c *Client) SetRule(ctx context.Context, rule retention.Rule) (retention.Rule, error) {
+	return c.setRule(ctx, cmdtoken.New(c.Timeout), rule)
 }
 
 // ConfirmRule is SetRule if confirm returns nil. It fails if another command sets or unsets the prefix's rule from the start of the call on.
-func (c *Client) ConfirmRule(ctx context.Context, rule books.Rule, confirm func() error) (books.Rule, error) {
-	t := ticket.New(c.Timeout)
+func (c *Client) ConfirmRule(ctx context.Context, rule retention.Rule, confirm func() error) (retention.Rule, error) {
+	t := cmdtoken.New(c.Timeout)
 	if _, renewed, err := c.present(ctx, t, settlePath, nil); lacksRoute(err) {
 		return rule, errors.New("the node runs an older release, whose rules also delete names without a date; upgrade every node first")
 	} else if !renewed && err != nil {
@@ -147,7 +147,7 @@ func (c *Client) ConfirmRule(ctx context.Context, rule books.Rule, confirm func(
 	return c.setRule(ctx, t, rule)
 }
 
-func (c *Client) setRule(ctx context.Context, t *ticket.Ticket, rule books.Rule) (books.Rule, error) {
+func (c *Client) setRule(ctx context.Context, t *cmdtoken.Token, rule retention.Rule) (retention.Rule, error) {
 	query := url.Values{"prefix": {rule.Prefix}, "keep_seconds": {fmt.Sprint(rule.KeepSeconds)}}
 	if rule.Compact {
 		query.Set("yyyymmdd", "true")
@@ -157,7 +157,7 @@ func (c *Client) setRule(ctx context.Context, t *ticket.Ticket, rule books.Rule)
 	} else {
 		query.Set("watermark", rule.Watermark.UTC().Format(time.RFC3339Nano))
 	}
-	rule, err := decode[books.Rule](c.order(ctx, t, "/v1/books/retention/set?"+query.Encode(), nil))
+	rule, err := decode[retention.Rule](c.order(ctx, t, "/v1/books/retention/set?"+query.Encode(), nil))
 	if _, unavailable := errors.AsType[UnavailableError](err); unavailable {
 		err = fmt.Errorf("%w\nThe rule may have been set, or may yet be: 'verdict books' settles that, and shows it", err)
 	}
@@ -165,7 +165,7 @@ func (c *Client) setRule(ctx context.Context, t *ticket.Ticket, rule books.Rule)
 }
 
 // ParseRule reads the query of SetRule.
-func ParseRule(query url.Values) (rule books.Rule, err error) {
+func ParseRule(query url.Values) (rule retention.Rule, err error) {
 	rule.Prefix, rule.Paused = query.Get("prefix"), query.Get("paused") == "true"
 	rule.KeepSeconds, err = strconv.ParseInt(query.Get("keep_seconds"), 10, 64)
 	names := []string{"prefix", "keep_seconds", "paused"}
@@ -188,8 +188,8 @@ type Unset struct {
 	Found bool `json:"found"`
 }
 
-// UnsetRule is [books.Keeper.UnsetRule].
+// UnsetRule is [retention.Coordinator.UnsetRule].
 func (c *Client) UnsetRule(ctx context.Context, prefix string) (found bool, _ error) {
-	answer, err := decode[Unset](c.order(ctx, ticket.New(c.Timeout), "/v1/books/retention/unset?prefix="+url.QueryEscape(prefix), nil))
+	answer, err := decode[Unset](c.order(ctx, cmdtoken.New(c.Timeout), "/v1/books/retention/unset?prefix="+url.QueryEscape(prefix), nil))
 	return answer.Found, err
 }

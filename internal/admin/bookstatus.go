@@ -8,14 +8,14 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/store/usage"
 )
 
 // BooksStatus is the part of an Overview on seals, retention and space.
 type BooksStatus struct {
-	UnderWay  []books.Pending `json:"under_way,omitempty"`
-	Retention []books.Rule    `json:"retention,omitempty"`
+	UnderWay  []retention.Pending `json:"under_way,omitempty"`
+	Retention []retention.Rule    `json:"retention,omitempty"`
 	// RulesWait says why no rule retires anything for now, if that is so.
 	RulesWait string `json:"rules_wait,omitempty"`
 	// Space has the slots under each first segment of names, and the bytes of all their copies, the largest first.
@@ -23,7 +23,7 @@ type BooksStatus struct {
 }
 
 func assessBooks(layout *topology.Map, reports map[uint32]NodeReport) BooksStatus {
-	var newest books.Ledger
+	var newest retention.Ledger
 	watermarks, sizes, replicas := map[string]time.Time{}, map[string]usage.Size{}, 0
 	for _, report := range reports {
 		if report.Books.Ledger.Version > newest.Version {
@@ -65,7 +65,7 @@ const maxBookRows = 4
 
 func (s BooksStatus) writeRows(row func(...any)) {
 	writeSome(row, "under way", s.UnderWay, pendingText)
-	writeSome(row, "retention", s.Retention, func(rule books.Rule) string {
+	writeSome(row, "retention", s.Retention, func(rule retention.Rule) string {
 		if rule.Paused {
 			return ruleText(rule)
 		}
@@ -104,11 +104,11 @@ func writeSome[T any](row func(...any), heading string, items []T, text func(T) 
 	}
 }
 
-func pendingText(p books.Pending) string {
+func pendingText(p retention.Pending) string {
 	return fmt.Sprintf("%s %v, since %s", map[bool]string{false: "sealing", true: "retiring"}[p.Retire], p.Span, p.Since.Format(time.RFC3339))
 }
 
-func ruleText(rule books.Rule) string {
+func ruleText(rule retention.Rule) string {
 	text := fmt.Sprintf("%q is kept for %s by the time in its names", rule.Prefix, PeriodText(rule.Keep()))
 	if rule.Compact {
 		text += ", as YYYYMMDD"

@@ -13,7 +13,7 @@ import (
 
 // What the overview says beyond counting votes: what healing does, how each stopped group is cured, and which machines are slow.
 
-// healing returns what the first steward that has answered says, since that is the one that acts.
+// healing returns what the first coordinator that has answered says, since that is the one that acts.
 func (a assessment) healing(layout *topology.Map, control Control) members.Healing {
 	if control.Health == Stopped && layout.HealAfter != topology.HealNever {
 		return members.Healing{State: members.Stuck, Summary: "waiting for the control group"}

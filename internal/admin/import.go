@@ -41,7 +41,7 @@ type Importer struct {
 	CheckNote     func(context.Context, Note) error
 	// VerbatimText accepts lines that look as if a database had changed them: see [dump].
 	VerbatimText bool
-	// NameLogs, unless nil, is given the long logs of once, which the import then does not bridge.
+	// NameLogs, unless nil, is given the long logs of once, whose gaps the import then does not fill.
 	NameLogs func(context.Context, oncelog.LongLogs) error
 	// Held is needed without NameLogs, if the input may retire a slot such as NAME/once/17.
 	Held func(context.Context) oncelog.Held

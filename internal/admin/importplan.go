@@ -10,7 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -86,7 +86,7 @@ func (p *importPlan) closing() ([]Note, error) {
 	notes := withoutSealsOf(p.skipped, slices.Clone(p.seals))
 	for _, span := range p.loose {
 		end := p.kept.ending(span)
-		hidden := end.Sealed != nil && slices.ContainsFunc(notes, func(n Note) bool { return n.Sealed != nil && books.Hides(*n.Sealed, span) })
+		hidden := end.Sealed != nil && slices.ContainsFunc(notes, func(n Note) bool { return n.Sealed != nil && retention.Hides(*n.Sealed, span) })
 		if !hidden {
 			notes = append(notes, end)
 		} else if p.undated != KeepUndated {

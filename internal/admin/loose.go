@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/verdict-project/verdict/internal/core/seal"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -44,7 +44,7 @@ func (u *UndatedNames) String() string { return string(*u) }
 // Type implements pflag.Value.
 func (*UndatedNames) Type() string { return "keep|retire" }
 
-// HiddenStep is the refusal of an input that has both a half-done step and a seal that covers it: see [books.Hides].
+// HiddenStep is the refusal of an input that has both a half-done step and a seal that covers it: see [retention.Hides].
 func HiddenStep(step stream.Span) error {
 	return fmt.Errorf("a retention step of release 0.2.0 has deleted only some %v, those without a date such as 2027/01/ID, and a seal covers them all. "+
 		"The seal would replace the step's marker, and release 0.3.0 would call the deleted names never decided. %s", step, UndatedAdvice)
@@ -110,7 +110,7 @@ func (e Exporter) checkOrdered(ctx context.Context, whole stream.Span) error {
 	if err != nil {
 		return err
 	}
-	ordered := books.Contents(read).Retirements()
+	ordered := retention.Contents(read).Retirements()
 	for _, pending := range read.UnderWay {
 		if pending.Retire {
 			ordered = append(ordered, pending.Span)

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/cmdtoken"
 	"github.com/verdict-project/verdict/internal/node/mesh"
-	"github.com/verdict-project/verdict/internal/node/ticket"
 	"github.com/verdict-project/verdict/internal/node/upkeep"
 )
 
@@ -56,7 +56,7 @@ func declareLost(ctx context.Context, n *node.Node, names []string) (result Upke
 	if news := slices.DeleteFunc(slices.Clone(ids), n.Replicas().IsLost); len(news) > 0 {
 		result = objectionToLoss(ctx, n, news)
 	}
-	if err := ticket.Check(ctx); err != nil || result.Refused != "" {
+	if err := cmdtoken.Check(ctx); err != nil || result.Refused != "" {
 		return result, err
 	}
 	for _, response := range n.Upkeep().DeclareLost(ctx, ids) {

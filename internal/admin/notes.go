@@ -12,7 +12,7 @@ import (
 	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/seal"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -34,8 +34,8 @@ type Retention struct {
 	Compact     bool   `json:"yyyymmdd,omitzero"`
 }
 
-func (r Retention) paused() books.Rule {
-	return books.Rule{Prefix: r.Prefix, KeepSeconds: r.KeepSeconds, Compact: r.Compact, Paused: true}
+func (r Retention) paused() retention.Rule {
+	return retention.Rule{Prefix: r.Prefix, KeepSeconds: r.KeepSeconds, Compact: r.Compact, Paused: true}
 }
 
 var isNote = regexp.MustCompile(`^\{\s*"(retired|sealed|retention)"`).Match
@@ -59,10 +59,10 @@ func parseNote(text []byte) (*Note, error) {
 // Notes returns the seals and the rules that an export of a prefix carries. A restored seal says that whatever the
 // export lacks was never decided, so the books must have been read before the export's first decision. The seal of the
 // whole cluster is left out: it closes the cluster that is being left, and would close the new one. So is a watermark that reaches
-// beyond the prefix: see [books.CheckCut].
+// beyond the prefix: see [retention.CheckCut].
 func (b Books) Notes(prefix string, alsoSealed ...stream.Span) (notes []Note) {
 	var sealed []seal.Marker
-	for _, span := range append(books.Contents(b).Seals(), alsoSealed...) {
+	for _, span := range append(retention.Contents(b).Seals(), alsoSealed...) {
 		if part, some := span.Under(prefix); some && span.Span != seal.Prefix("") && strings.HasPrefix(part.Prefix, prefix) {
 			sealed = append(sealed, seal.Marker{Span: part.Span, Stage: seal.Sealed})
 		}
@@ -80,11 +80,11 @@ func (b Books) Notes(prefix string, alsoSealed ...stream.Span) (notes []Note) {
 
 // CheckFor fails if the note covers future names, or a cluster has nodes that are too old for all that an import makes of it. Sparingly is as in [Client.ApplyNoteSparingly].
 func (n Note) CheckFor(layout *topology.Map, sparingly bool) error {
-	var order books.Order
+	var order retention.Order
 	if n.Retired != nil {
-		order = books.Order{Span: *strictly(n).Retired, Retire: true}
+		order = retention.Order{Span: *strictly(n).Retired, Retire: true}
 	} else if n.Sealed != nil {
-		order = books.Order{Span: *n.Sealed}
+		order = retention.Order{Span: *n.Sealed}
 	} else {
 		return nil
 	}
@@ -102,13 +102,13 @@ func (n Note) CheckFor(layout *topology.Map, sparingly bool) error {
 
 // ApplyNote carries out a note in the client's cluster. A rule is added as paused, unless its prefix has one.
 func (c *Client) ApplyNote(ctx context.Context, n Note) (err error) {
-	switch quiet := func(books.Progress) {}; {
+	switch quiet := func(retention.Progress) {}; {
 	case n.Retired != nil && errors.Is(c.CheckWhole(ctx, n.Retired.Span), oncelog.ErrCut): // releases up to 0.3.0 took such orders
 		err = c.ApplyNoteSparingly(ctx, n)
 	case n.Retired != nil:
-		_, err = c.Carry(ctx, books.Order{Span: *n.Retired, Retire: true}, quiet)
+		_, err = c.Carry(ctx, retention.Order{Span: *n.Retired, Retire: true}, quiet)
 	case n.Sealed != nil:
-		_, err = c.Carry(ctx, books.Order{Span: *n.Sealed}, quiet)
+		_, err = c.Carry(ctx, retention.Order{Span: *n.Sealed}, quiet)
 	case n.Retention != nil:
 		_, err = c.SetRule(ctx, n.Retention.paused())
 	}
@@ -142,7 +142,7 @@ func (c *Client) ApplyNoteSparingly(ctx context.Context, n Note) error {
 	} else if err := c.CheckSpares(ctx, n, false); err != nil {
 		return err
 	}
-	receipt, err := c.Carry(ctx, books.Order{Span: *n.Retired, RetireIfEmpty: true}, func(books.Progress) {})
+	receipt, err := c.Carry(ctx, retention.Order{Span: *n.Retired, RetireIfEmpty: true}, func(retention.Progress) {})
 	if err == nil && !receipt.Retire {
 		return fmt.Errorf("the export has retired %v, where this cluster has decided %d slots. The names are now sealed, and those decisions are kept: %s",
 			n.Retired, receipt.Tally.Count, c.deletionAdvice(ctx, n))

@@ -11,7 +11,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/core/seal"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -214,14 +214,14 @@ func TestAnExportDoesNotRetireAPrefixThatOnlySomeGroupsHaveRetired(t *testing.T)
 }
 
 func TestAnExportOfOneHourGoesOnAfterAnOrderHasRetiredIt(t *testing.T) {
-	year := books.Order{Span: stream.Span{Span: seal.Prefix("log/2026-")}, Retire: true}
+	year := retention.Order{Span: stream.Span{Span: seal.Prefix("log/2026-")}, Retire: true}
 	for name, c := range map[string]struct {
 		books admin.Books
 		ends  bool
 	}{
-		"finished":    {admin.Books{Receipts: []books.Receipt{{Order: year}}}, true},
-		"under way":   {admin.Books{UnderWay: []books.Pending{{Order: year}}}, true},
-		"only a seal": {admin.Books{Receipts: []books.Receipt{{Order: books.Order{Span: year.Span}}}}, false},
+		"finished":    {admin.Books{Receipts: []retention.Receipt{{Order: year}}}, true},
+		"under way":   {admin.Books{UnderWay: []retention.Pending{{Order: year}}}, true},
+		"only a seal": {admin.Books{Receipts: []retention.Receipt{{Order: retention.Order{Span: year.Span}}}}, false},
 	} {
 		e := exporter(t)
 		e.Prefix, e.Books = "log/2026-01-08T12", func(context.Context) (admin.Books, error) { return c.books, nil }

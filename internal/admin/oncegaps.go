@@ -10,7 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 )
 
-// An import offers the bridges of package oncelog.
+// An import offers the gap fillers of package oncelog.
 
 // noteSkippedLog takes a line that an earlier import has dealt with, and that is not checked again.
 func noteSkippedLog(logs oncelog.LongLogs, text []byte) {
@@ -21,7 +21,7 @@ func noteSkippedLog(logs oncelog.LongLogs, text []byte) {
 	}
 }
 
-// endLogs names the logs of a plan whose decisions are all in the cluster, or bridges them.
+// endLogs names the logs of a plan whose decisions are all in the cluster, or fills their gaps.
 func (im Importer) endLogs(ctx context.Context, plan *importPlan) error {
 	doubtful := plan.logs.NoteRetired(plan.retired)
 	if im.NameLogs != nil {
@@ -35,12 +35,12 @@ func (im Importer) endLogs(ctx context.Context, plan *importPlan) error {
 			plan.logs[log] = end
 		}
 	}
-	return im.bridgeGaps(ctx, plan.logs)
+	return im.fillGaps(ctx, plan.logs)
 }
 
-// bridgeGaps must follow the file's last line, or a copy could take the slot of a real record. The cluster may hold more of a log than
+// fillGaps must follow the file's last line, or a copy could take the slot of a real record. The cluster may hold more of a log than
 // the file does. So a log all of whose offers lose gets twice as many, until one wins or they reach its end.
-func (im Importer) bridgeGaps(ctx context.Context, logs oncelog.LongLogs) error {
+func (im Importer) fillGaps(ctx context.Context, logs oncelog.LongLogs) error {
 	lost := map[string]int{}
 	im.Progress = func(_, _ int, result Imported) { // nearly every offer loses, and that is no conflict
 		for _, slot := range result.Conflicts {
@@ -51,14 +51,14 @@ func (im Importer) bridgeGaps(ctx context.Context, logs oncelog.LongLogs) error 
 		if err := im.offer(ctx, logs); err != nil {
 			return err
 		}
-		logs.KeepUnbridged(lost)
+		logs.KeepUnfilled(lost)
 	}
 	return nil
 }
 
 func (im Importer) offer(ctx context.Context, logs oncelog.LongLogs) error {
 	sent, batch, size := window{Importer: im}, [][]byte(nil), 0
-	for slot, proposal := range logs.Bridges() {
+	for slot, proposal := range logs.GapFillers() {
 		line, err := json.Marshal(Decision{Slot: slot, Proposal: proposal})
 		if err != nil {
 			return err

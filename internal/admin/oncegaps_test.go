@@ -17,7 +17,7 @@ import (
 func TestTheBridgesOfARunWithManyRenewalsGoInBatches(t *testing.T) {
 	for _, test := range []struct {
 		kind                                 string
-		lines, bridges, valueBytes, requests int
+		lines, fillers, valueBytes, requests int
 	}{{"claim", 1, 2500, 10, 4}, {"result", 100, 100, 60_000, 4}} {
 		requests, offered := 0, map[string]bool{}
 		importer := admin.Importer{Progress: func(int, int, admin.Imported) {}, Send: func(_ context.Context, batch []byte) (admin.Imported, error) {
@@ -31,8 +31,8 @@ func TestTheBridgesOfARunWithManyRenewalsGoInBatches(t *testing.T) {
 			}
 			return admin.Imported{}, err
 		}}
-		line := fmt.Sprintf(`{"slot":"job/once/%d","key":"k","value":"once/2 %s\n%s"}`+"\n", 16*test.bridges, test.kind, strings.Repeat("v", test.valueBytes))
-		if _, err := importer.Import(t.Context(), strings.NewReader(strings.Repeat(line, test.lines)), 0); err != nil || len(offered) != test.bridges+1 || requests != test.requests {
+		line := fmt.Sprintf(`{"slot":"job/once/%d","key":"k","value":"once/2 %s\n%s"}`+"\n", 16*test.fillers, test.kind, strings.Repeat("v", test.valueBytes))
+		if _, err := importer.Import(t.Context(), strings.NewReader(strings.Repeat(line, test.lines)), 0); err != nil || len(offered) != test.fillers+1 || requests != test.requests {
 			t.Errorf("%+v: it has offered %d slots in %d requests, and returned %v", test, len(offered), requests, err)
 		}
 	}
@@ -79,14 +79,14 @@ func TestAnImportBridgesALogWhoseLastSlotIsRetiredWithoutItsValue(t *testing.T) 
 {"retired":{"prefix":"overtaken/once/17"}}
 {"verdict_export":"trailer","lines":9}
 `
-	bridges := map[string]string{}
+	fillers := map[string]string{}
 	importer := admin.Importer{Progress: func(int, int, admin.Imported) {}, Apply: func(context.Context, admin.Note) error { return nil }}
 	importer.Send = func(_ context.Context, batch []byte) (admin.Imported, error) {
 		var decisions []admin.Decision
 		err := json.Unmarshal(batch, &decisions)
 		for _, d := range decisions {
 			if d.Key != "k" {
-				bridges[d.Slot] = d.Value
+				fillers[d.Slot] = d.Value
 			}
 		}
 		return admin.Imported{}, err
@@ -95,7 +95,7 @@ func TestAnImportBridgesALogWhoseLastSlotIsRetiredWithoutItsValue(t *testing.T) 
 		return func(string) ([]paxos.Proposal, error) { return nil, nil }
 	}
 	want := map[string]string{"gone/once/8": "", "gone/once/24": "", "middle/once/2": "once/2 result", "overtaken/once/1": ""}
-	if _, err := importer.Import(t.Context(), strings.NewReader(file), 0); err != nil || !maps.Equal(bridges, want) {
-		t.Errorf("the bridges are %q: %v", bridges, err)
+	if _, err := importer.Import(t.Context(), strings.NewReader(file), 0); err != nil || !maps.Equal(fillers, want) {
+		t.Errorf("the bridges are %q: %v", fillers, err)
 	}
 }

@@ -13,10 +13,10 @@ import (
 	"github.com/verdict-project/verdict/internal/core/moves"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/node/diagnosis"
 	"github.com/verdict-project/verdict/internal/node/members"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/process"
 )
 
@@ -34,10 +34,10 @@ const (
 // NodeReport is what a node says of itself.
 type NodeReport struct {
 	diagnosis.Status
-	Release string       `json:"release"`
-	Uptime  float64      `json:"uptime_seconds"`
-	Rates   Tally        `json:"rates"`
-	Books   books.Report `json:"books"`
+	Release string           `json:"release"`
+	Uptime  float64          `json:"uptime_seconds"`
+	Rates   Tally            `json:"rates"`
+	Books   retention.Report `json:"books"`
 
 	Healing members.Healing `json:"healing,omitzero"`
 	// RoundTrips are to its neighbours, by id.
@@ -55,7 +55,7 @@ func Report(ctx context.Context, n *node.Node, tally func() Tally) {
 	lags := make([]time.Duration, lagSamples)
 	n.RPC().Handle(topicReport, func([]byte) ([]byte, error) {
 		return json.Marshal(NodeReport{
-			Status: n.Replicas().Status(), Release: version, Uptime: time.Since(started).Seconds(), Rates: *rates.Load(), Books: n.Books().Report(),
+			Status: n.Replicas().Status(), Release: version, Uptime: time.Since(started).Seconds(), Rates: *rates.Load(), Books: n.Retention().Report(),
 			Healing: n.Members().Healing(), RoundTrips: n.RoundTrips(), Lag: time.Duration(lag.Load()),
 		})
 	})

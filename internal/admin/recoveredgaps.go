@@ -17,25 +17,25 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/node/retention"
 )
 
 // A recovery can leave gaps in a log of once (package oncelog), whose real records an export may still hold. So a log is
-// bridged as late as can be: before a client reads any of its slots, before it is sealed, and before the cluster is
-// opened. Several nodes may bridge one log. They all copy the slot that the plan has named, and so offer the same.
+// filled as late as can be: before a client reads any of its slots, before it is sealed, and before the cluster is
+// opened. Several nodes may fill one log. They all copy the slot that the plan has named, and so offer the same.
 //
 // A restore names its logs too, since a further run or an import may bring what it lacks. No client reads before the opening.
 
 const (
 	// readPatience is how long reads wait for one job, from its start. Later ones are refused until it has ended.
 	readPatience = 500 * time.Millisecond
-	// bridgesAtOnce bounds the logs that a command bridges at once, and the offers to each.
-	bridgesAtOnce = 16
-	bridgePause   = 100 * time.Millisecond
+	// fillersAtOnce bounds the logs that a command fills at once, and the offers to each.
+	fillersAtOnce = 16
+	fillPause     = 100 * time.Millisecond
 )
 
-// Gaps bridges the logs of a recovered or restored cluster, at one node.
+// Gaps fills the gaps of the logs of a recovered or restored cluster, at one node.
 type Gaps struct {
 	node    *node.Node
 	running context.Context
@@ -43,12 +43,12 @@ type Gaps struct {
 	logs    map[string]*gappedLog // by the prefix of their slots, once loading is done
 
 	mu       sync.Mutex
-	restored map[books.LogEnd]*gappedLog
+	restored map[retention.LogEnd]*gappedLog
 }
 
 type gappedLog struct {
-	books.LogEnd
-	bridging job
+	retention.LogEnd
+	filling job
 }
 
 // job is work that is begun on demand, and tried until it succeeds.
@@ -60,34 +60,34 @@ type job struct {
 
 // NewGaps returns a Gaps whose work ends with ctx.
 func NewGaps(ctx context.Context, n *node.Node) *Gaps {
-	return &Gaps{node: n, running: ctx, restored: map[books.LogEnd]*gappedLog{}}
+	return &Gaps{node: n, running: ctx, restored: map[retention.LogEnd]*gappedLog{}}
 }
 
 func (g *Gaps) exist() bool { return g.node.Map().Restore.Recovery == topology.RecoveryWithGaps }
 
-// MayRead reports whether a slot is in no log that has yet to be bridged. Otherwise it has that begun. It never blocks.
-func (g *Gaps) MayRead(slot string) bool { return g.bridged(slot, (*job).hasEnded) }
+// MayRead reports whether a slot is in no log that has yet to be filled. Otherwise it has that begun. It never blocks.
+func (g *Gaps) MayRead(slot string) bool { return g.filled(slot, (*job).hasEnded) }
 
-// MayReadSoon is MayRead after a short wait for the bridges.
-func (g *Gaps) MayReadSoon(slot string) bool { return g.bridged(slot, (*job).endsSoon) }
+// MayReadSoon is MayRead after a short wait for the gap fillers.
+func (g *Gaps) MayReadSoon(slot string) bool { return g.filled(slot, (*job).endsSoon) }
 
-func (g *Gaps) bridged(slot string, ended func(*job) bool) bool {
+func (g *Gaps) filled(slot string, ended func(*job) bool) bool {
 	if !g.exist() || !strings.HasSuffix(oncelog.Of(slot), "/once/") {
 		return true
 	} else if !ended(g.load()) {
 		return false
 	}
 	log := g.logs[oncelog.Of(slot)]
-	return log == nil || ended(g.bridge(log))
+	return log == nil || ended(g.filler(log))
 }
 
-// BridgeAll bridges the logs in a span.
-func (g *Gaps) BridgeAll(ctx context.Context, span seal.Span) error {
+// FillAll fills the gaps of the logs in a span.
+func (g *Gaps) FillAll(ctx context.Context, span seal.Span) error {
 	if state := g.node.Map().Restore; state.Closed() {
 		logs, err := g.restoredLogs(ctx, span)
 		if err != nil {
 			return err
-		} else if err := g.bridgeEach(ctx, logs, span); err != nil {
+		} else if err := g.fillEach(ctx, logs, span); err != nil {
 			return err
 		}
 	}
@@ -96,13 +96,13 @@ func (g *Gaps) BridgeAll(ctx context.Context, span seal.Span) error {
 	} else if err := g.load().wait(ctx); err != nil {
 		return err
 	}
-	return g.bridgeEach(ctx, g.logs, span)
+	return g.fillEach(ctx, g.logs, span)
 }
 
 // restoredLogs has the last end that any run of the restore has named.
 func (g *Gaps) restoredLogs(ctx context.Context, span seal.Span) (map[string]*gappedLog, error) {
-	ends, err := g.node.Books().RestoredLogs(ctx, span.Prefix)
-	slices.SortFunc(ends, func(a, b books.LogEnd) int {
+	ends, err := g.node.Retention().RestoredLogs(ctx, span.Prefix)
+	slices.SortFunc(ends, func(a, b retention.LogEnd) int {
 		return cmp.Or(len(a.Slot)-len(b.Slot), strings.Compare(a.Slot, b.Slot), a.Size-b.Size)
 	})
 	g.mu.Lock()
@@ -118,33 +118,33 @@ func (g *Gaps) restoredLogs(ctx context.Context, span seal.Span) (map[string]*ga
 	return logs, err
 }
 
-func (g *Gaps) bridgeEach(ctx context.Context, logs map[string]*gappedLog, span seal.Span) error {
-	var bridging errgroup.Group
-	bridging.SetLimit(bridgesAtOnce)
+func (g *Gaps) fillEach(ctx context.Context, logs map[string]*gappedLog, span seal.Span) error {
+	var filling errgroup.Group
+	filling.SetLimit(fillersAtOnce)
 	for _, log := range logs {
 		if span.Contains(log.Slot) {
-			bridging.Go(func() error {
+			filling.Go(func() error {
 				if ctx.Err() != nil {
 					return ctx.Err()
 				}
-				return g.bridge(log).wait(ctx)
+				return g.filler(log).wait(ctx)
 			})
 		}
 	}
-	return bridging.Wait()
+	return filling.Wait()
 }
 
-// beforeOpening bridges every log, unless a restore has yet to end, and the cluster will therefore stay closed.
+// beforeOpening fills the gaps of every log, unless a restore has yet to end, and the cluster will therefore stay closed.
 func (g *Gaps) beforeOpening(ctx context.Context, latest topology.Restore) error {
 	if latest.Closed() && latest.Stage != topology.RestoreWhole {
 		return nil
 	}
-	return g.BridgeAll(ctx, seal.Prefix(""))
+	return g.FillAll(ctx, seal.Prefix(""))
 }
 
 func (g *Gaps) load() *job {
 	return g.loading.begin(g.running, func(ctx context.Context) error {
-		ends, err := g.node.Books().InheritedLogs(ctx)
+		ends, err := g.node.Retention().InheritedLogs(ctx)
 		g.logs = map[string]*gappedLog{}
 		for _, end := range ends {
 			g.logs[oncelog.Of(end.Slot)] = &gappedLog{LogEnd: end}
@@ -153,8 +153,8 @@ func (g *Gaps) load() *job {
 	})
 }
 
-func (g *Gaps) bridge(log *gappedLog) *job {
-	return log.bridging.begin(g.running, func(ctx context.Context) error {
+func (g *Gaps) filler(log *gappedLog) *job {
+	return log.filling.begin(g.running, func(ctx context.Context) error {
 		if log.Size == 0 {
 			if begun, err := oncelog.HasBegun(oncelog.Of(log.Slot), g.held(ctx)); !begun {
 				return err
@@ -166,7 +166,7 @@ func (g *Gaps) bridge(log *gappedLog) *job {
 		}
 		logs := oncelog.LongLogs{}
 		logs.Add(log.Slot, paxos.Decision(paxos.Proposal{Value: last.Value}), log.Size)
-		return Importer{Send: g.offer}.bridgeGaps(ctx, logs)
+		return Importer{Send: g.offer}.fillGaps(ctx, logs)
 	})
 }
 
@@ -179,21 +179,21 @@ func (g *Gaps) held(ctx context.Context) oncelog.Held {
 }
 
 func (g *Gaps) offer(ctx context.Context, batch []byte) (result Imported, _ error) {
-	var bridges []Decision
-	if err := json.Unmarshal(batch, &bridges); err != nil {
+	var fillers []Decision
+	if err := json.Unmarshal(batch, &fillers); err != nil {
 		return result, err
 	}
 	var offering errgroup.Group
-	offering.SetLimit(bridgesAtOnce)
-	answers := make([]node.Result, len(bridges))
-	for i, d := range bridges {
+	offering.SetLimit(fillersAtOnce)
+	answers := make([]node.Result, len(fillers))
+	for i, d := range fillers {
 		offering.Go(func() (err error) {
 			answers[i], err = g.do(ctx, node.Request{Slot: d.Slot, Propose: true, Proposal: d.Proposal})
 			return err
 		})
 	}
 	err := offering.Wait()
-	for i, d := range bridges {
+	for i, d := range fillers {
 		if answers[i].Outcome != node.Won {
 			result.Conflicts = append(result.Conflicts, d.Slot)
 		}
@@ -214,7 +214,7 @@ func (j *job) begin(ctx context.Context, try func(context.Context) error) *job {
 		j.due, j.done = time.Now().Add(readPatience), make(chan struct{})
 		go func() {
 			for try(ctx) != nil {
-				if !mesh.Sleep(ctx, bridgePause) {
+				if !mesh.Sleep(ctx, fillPause) {
 					return
 				}
 			}
@@ -236,7 +236,7 @@ func (j *job) wait(ctx context.Context) error {
 	case <-ctx.Done():
 	}
 	if !j.hasEnded() {
-		return fmt.Errorf("%s: %w", StillBridging, ctx.Err())
+		return fmt.Errorf("%s: %w", StillFilling, ctx.Err())
 	}
 	return nil
 }
@@ -250,5 +250,5 @@ func (j *job) hasEnded() bool {
 	}
 }
 
-// StillBridging says why a call has to wait for Gaps.
-const StillBridging = "the gaps that a recovery or a restore may have left in a log of once are still being bridged; ask again, and if this lasts, see 'verdict status'"
+// StillFilling says why a call has to wait for Gaps.
+const StillFilling = "the gaps that a recovery or a restore may have left in a log of once are still being bridged; ask again, and if this lasts, see 'verdict status'"

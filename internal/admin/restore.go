@@ -15,9 +15,9 @@ import (
 	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/cmdtoken"
 	"github.com/verdict-project/verdict/internal/node/gossip"
-	"github.com/verdict-project/verdict/internal/node/ticket"
+	"github.com/verdict-project/verdict/internal/node/retention"
 )
 
 // This file has both ends of the request by which a restore records its progress, and an operator opens the cluster.
@@ -27,14 +27,14 @@ const maxRestoreBytes = 1 << 10
 // SetRestore records the state of a restore in the cluster's map, and returns it. To open the cluster, give only the stage.
 func (c *Client) SetRestore(ctx context.Context, r topology.Restore) (topology.Restore, error) {
 	request, _ := json.Marshal(r) // strings always encode
-	return decode[topology.Restore](c.order(ctx, ticket.New(c.Timeout), "/v1/restore", request))
+	return decode[topology.Restore](c.order(ctx, cmdtoken.New(c.Timeout), "/v1/restore", request))
 }
 
 // ReadRestore reads the request of [Client.SetRestore].
 func ReadRestore(request *http.Request) (r topology.Restore, _ error) {
 	err := strict.UnmarshalRead(io.LimitReader(request.Body, maxRestoreBytes), &r, strict.RejectUnknownMembers(true))
 	if err != nil || r.Stage == "" || r.Recovery != "" || request.URL.RawQuery != "" {
-		return r, books.Mistaken(errors.New(`send a stage, as in {"stage": "opened"}, and no query`))
+		return r, retention.Mistaken(errors.New(`send a stage, as in {"stage": "opened"}, and no query`))
 	}
 	return r, nil
 }
@@ -50,17 +50,17 @@ func SetRestore(ctx context.Context, maps *gossip.Keeper, gaps *Gaps, asked topo
 		if err != nil {
 			return next, err
 		}
-		id, ticketed := ticket.ID(ctx)
+		id, hasToken := cmdtoken.ID(ctx)
 		decision := topology.Decision{Order: id, Subjects: []string{"restore"}}
 		taken, err := maps.Review(ctx, layout, decision.Subjects)
-		if taken || layout.Restore == next && (!ticketed || errors.Is(err, ticket.ErrOvertaken)) {
+		if taken || layout.Restore == next && (!hasToken || errors.Is(err, cmdtoken.ErrOvertaken)) {
 			return next, nil
 		} else if err != nil {
 			return next, err
 		}
 		if layout.Restore != next {
 			if err := layout.Restore.CheckNext(next); err != nil {
-				return next, books.Mistaken(err)
+				return next, retention.Mistaken(err)
 			}
 			decision.Restore = next
 		}
@@ -70,12 +70,12 @@ func SetRestore(ctx context.Context, maps *gossip.Keeper, gaps *Gaps, asked topo
 	}
 }
 
-// NameLogs has a closed cluster bridge some logs of once, when it is opened or they are sealed.
+// NameLogs has a closed cluster fill some logs of once, when it is opened or they are sealed.
 func (c *Client) NameLogs(ctx context.Context, logs oncelog.LongLogs) error {
-	var ends []books.LogEnd
+	var ends []retention.LogEnd
 	_, sizes := logs.Ends()
 	for _, slot := range slices.Sorted(maps.Keys(sizes)) {
-		ends = append(ends, books.LogEnd{Slot: slot, Size: sizes[slot]})
+		ends = append(ends, retention.LogEnd{Slot: slot, Size: sizes[slot]})
 	}
 	for some := range slices.Chunk(ends, MaxBatchDecisions) {
 		request, _ := json.Marshal(some) // strings and numbers always encode
@@ -88,18 +88,18 @@ func (c *Client) NameLogs(ctx context.Context, logs oncelog.LongLogs) error {
 
 // NameLogs is the node's end of [Client.NameLogs].
 func NameLogs(request *http.Request, n *node.Node) error {
-	var ends []books.LogEnd
+	var ends []retention.LogEnd
 	err := strict.UnmarshalRead(request.Body, &ends, strict.RejectUnknownMembers(true))
-	invalid := func(end books.LogEnd) bool {
+	invalid := func(end retention.LogEnd) bool {
 		return !oncelog.Slot.MatchString(end.Slot) || topology.CheckName(end.Slot) != nil || end.Size < 0 || end.Size > math.MaxInt32
 	}
 	if err != nil || len(ends) > MaxBatchDecisions || slices.ContainsFunc(ends, invalid) {
-		return books.Mistaken(errors.New(`send up to 1000 logs, as in [{"slot": "pay/once/39", "size": 24}]`))
+		return retention.Mistaken(errors.New(`send up to 1000 logs, as in [{"slot": "pay/once/39", "size": 24}]`))
 	}
 	ctx := request.Context()
 	if _, err := closedMap(ctx, n); err != nil {
 		return err
-	} else if err := n.Books().NoteRestoredLogs(ctx, ends); err != nil {
+	} else if err := n.Retention().NoteRestoredLogs(ctx, ends); err != nil {
 		return err
 	}
 	layout, err := closedMap(ctx, n)
@@ -120,7 +120,7 @@ func closedMap(ctx context.Context, n *node.Node) (*topology.Map, error) {
 	if err != nil {
 		return nil, err
 	} else if !layout.Restore.Closed() {
-		return nil, books.Mistaken(errors.New("this cluster is not being restored"))
+		return nil, retention.Mistaken(errors.New("this cluster is not being restored"))
 	}
 	return layout, layout.Needs(topology.StrictLevel)
 }

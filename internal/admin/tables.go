@@ -13,7 +13,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/wire"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/store/codec"
 )
 
@@ -31,7 +31,7 @@ func (c *Client) TablePiece(ctx context.Context, group uint32, after string) (de
 }
 
 // Load restores decisions of one group, which are in order. If none differs from the cluster's, it then notes the progress, unless that is zero.
-func (c *Client) Load(ctx context.Context, decisions []byte, reached books.Loaded) (Imported, error) {
+func (c *Client) Load(ctx context.Context, decisions []byte, reached retention.Loaded) (Imported, error) {
 	query := url.Values{"group": {fmt.Sprint(reached.Group)}}
 	if reached.Tables != "" {
 		progress, _ := json.Marshal(reached) // strings and numbers always encode
@@ -40,9 +40,9 @@ func (c *Client) Load(ctx context.Context, decisions []byte, reached books.Loade
 	return decode[Imported](c.callAny(ctx, http.MethodPost, "/v1/restore/tables?"+query.Encode(), decisions))
 }
 
-// Loaded is [books.Keeper.Loaded].
-func (c *Client) Loaded(ctx context.Context, tables string) (map[uint32]books.Loaded, error) {
-	return decode[map[uint32]books.Loaded](c.callAny(ctx, http.MethodGet, "/v1/restore/tables?tables="+url.QueryEscape(tables), nil))
+// Loaded is [retention.Coordinator.Loaded].
+func (c *Client) Loaded(ctx context.Context, tables string) (map[uint32]retention.Loaded, error) {
+	return decode[map[uint32]retention.Loaded](c.callAny(ctx, http.MethodGet, "/v1/restore/tables?tables="+url.QueryEscape(tables), nil))
 }
 
 // Near returns a client that asks the replicas of a group first, by turns, as far as they are among its addresses. Their own

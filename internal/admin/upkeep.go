@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/node/cmdtoken"
 	"github.com/verdict-project/verdict/internal/node/mesh"
-	"github.com/verdict-project/verdict/internal/node/ticket"
 	"github.com/verdict-project/verdict/internal/node/upkeep"
 )
 
@@ -61,15 +61,15 @@ func (c *Client) Upkeep(ctx context.Context, command Upkeep, request UpkeepReque
 		}
 	}
 	body, _ := json.Marshal(request) // strings always encode
-	return decode[UpkeepResult](c.order(ctx, ticket.New(c.Timeout), "/v1/"+string(command), body))
+	return decode[UpkeepResult](c.order(ctx, cmdtoken.New(c.Timeout), "/v1/"+string(command), body))
 }
 
-// Run carries the command out from n. An error is a mistake in the request or its ticket, and nothing was done then.
+// Run carries the command out from n. An error is a mistake in the request or its token, and nothing was done then.
 func (command Upkeep) Run(ctx context.Context, n *node.Node, request UpkeepRequest) (UpkeepResult, error) {
 	if len(request.Nodes) == 0 || request.Force && command != Drain {
 		return UpkeepResult{}, errors.New(`send {"nodes": ["NAME", ...]}; only a drain takes "force": true`)
 	}
-	if err := ticket.Check(ctx); err != nil {
+	if err := cmdtoken.Check(ctx); err != nil {
 		return UpkeepResult{}, err
 	}
 	if command == DeclareLost {

@@ -26,7 +26,7 @@ func CheckWhole(ctx context.Context, n *node.Node, span seal.Span) error {
 	return oncelog.CheckWhole(span, heldBy(func(slot string) (Inspection, error) { return Inspect(ctx, n, slot), nil }))
 }
 
-// heldBy inspects slots, since a read could make bridges or decide a vote.
+// heldBy inspects slots, since a read could make gap fillers or decide a vote.
 func heldBy(inspect func(slot string) (Inspection, error)) oncelog.Held {
 	return func(slot string) (held []paxos.Proposal, _ error) {
 		if len(slot) > topology.MaxName {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/core/seal"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -27,7 +27,7 @@ type reading struct {
 	// retired has the spans that every group has retired on an order.
 	retired *seal.Markers
 	// underWay has, for each unfinished order, when the last reading without it began. That is zero if this run has had none.
-	underWay map[books.Order]time.Time
+	underWay map[retention.Order]time.Time
 }
 
 // complete returns a time of this run such that the reading has every seal which a client met before it, or else zero.
@@ -42,7 +42,7 @@ func (read *reading) complete() time.Time {
 }
 
 // lastWithout returns when the last reading up to this one began that lacked an order, and all that it may have replaced.
-func (read *reading) lastWithout(order books.Order) time.Time {
+func (read *reading) lastWithout(order retention.Order) time.Time {
 	if read == nil {
 		return time.Time{}
 	}
@@ -56,7 +56,7 @@ func (read *reading) lastWithout(order books.Order) time.Time {
 }
 
 func (r *recorder) readBooks(ctx context.Context) error {
-	earlier, read := r.books.Load(), &reading{began: time.Now().UTC(), underWay: map[books.Order]time.Time{}}
+	earlier, read := r.books.Load(), &reading{began: time.Now().UTC(), underWay: map[retention.Order]time.Time{}}
 	ordered, err := r.Books(ctx)
 	if _, passing := errors.AsType[admin.UnavailableError](err); ctx.Err() != nil {
 		return nil
@@ -66,7 +66,7 @@ func (r *recorder) readBooks(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	read.plain, read.retired = ordered.PlainText, setOf(books.Contents(ordered).Retirements())
+	read.plain, read.retired = ordered.PlainText, setOf(retention.Contents(ordered).Retirements())
 	for _, note := range ordered.Notes("") {
 		if note.Sealed != nil {
 			read.sealed = append(read.sealed, *note.Sealed)
@@ -80,11 +80,11 @@ func (r *recorder) readBooks(ctx context.Context) error {
 		}
 	}
 	for _, step := range ordered.Steps {
-		order := books.Order{Span: step} // which it becomes if it is cut short
+		order := retention.Order{Span: step} // which it becomes if it is cut short
 		read.underWay[order] = earlier.lastWithout(order)
 	}
 	if ordered.Unheard != nil { // such a group may have begun any step since the last whole reading
-		read.began = earlier.lastWithout(books.Order{Span: stream.Span{Span: seal.Prefix("")}})
+		read.began = earlier.lastWithout(retention.Order{Span: stream.Span{Span: seal.Prefix("")}})
 	}
 	if r.books.Store(read); ordered.Unheard != nil {
 		r.Waiting(fmt.Sprintf("group %d has no majority that has confirmed its seals", ordered.Unheard[0]))

@@ -10,7 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/seal"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -38,7 +38,7 @@ func TestABridgedLogIsRetiredOnlyAsAWhole(t *testing.T) {
 		}
 	}
 	retire := func(span seal.Span) error {
-		_, err := c.Carry(t.Context(), books.Order{Span: stream.Span{Span: span}, Retire: true}, func(books.Progress) {})
+		_, err := c.Carry(t.Context(), retention.Order{Span: stream.Span{Span: span}, Retire: true}, func(retention.Progress) {})
 		return err
 	}
 
@@ -46,7 +46,7 @@ func TestABridgedLogIsRetiredOnlyAsAWhole(t *testing.T) {
 		expectRefusal(span.String(), retire(span))
 		expectRefusal("an import of "+span.String(), c.ApplyNote(t.Context(), admin.Note{Retired: &stream.Span{Span: span}}))
 	}
-	_, err = c.SetRule(t.Context(), books.Rule{Prefix: "pay/once/", KeepSeconds: 60, Compact: true, Watermark: time.Now().Add(-time.Hour)})
+	_, err = c.SetRule(t.Context(), retention.Rule{Prefix: "pay/once/", KeepSeconds: 60, Compact: true, Watermark: time.Now().Add(-time.Hour)})
 	expectRefusal("a rule", err)
 	expectKept(2)
 	must(t, retire(seal.Prefix("pay/once/")))
@@ -67,7 +67,7 @@ func TestALaterRunRetiresASlotThatIsInNoLongLog(t *testing.T) {
 	_, err = c.restore(f, false)
 	must(t, err)
 	c.expect("1=v fee/once/2026=9")
-	_, err = c.SetRule(t.Context(), books.Rule{Prefix: "fee/once/", KeepSeconds: 60, Compact: true, Watermark: time.Now().Add(-time.Hour)})
+	_, err = c.SetRule(t.Context(), retention.Rule{Prefix: "fee/once/", KeepSeconds: 60, Compact: true, Watermark: time.Now().Add(-time.Hour)})
 	must(t, err)
 }
 
@@ -98,7 +98,7 @@ func TestARetiredEndIsBridgedIfAnEarlySlotShowsItsLog(t *testing.T) {
 	c.expect("1=v fee/once/0=9 pay/once/0=once/2 release pay/once/1=")
 }
 
-// Such a cluster bridges nothing by itself, so the restore has to look at the early slots.
+// Such a cluster fills nothing by itself, so the restore has to look at the early slots.
 func TestARetiredEndIsBridgedInAClusterOfAnEarlyLevel(t *testing.T) {
 	c := startTarget(t)
 	f, _ := memFolder(t)
@@ -112,7 +112,7 @@ func TestARetiredEndIsBridgedInAClusterOfAnEarlyLevel(t *testing.T) {
 	must(t, err)
 	layout.Level = topology.StrictLevel - 1
 	must(t, (&loading{Restore: r, report: report, tables: &tableLoad{layout: layout}, saved: time.Now()}).load(t.Context(), layout))
-	if held, err := c.Held(t.Context())("pay/once/1"); err != nil || len(held) == 0 || held[0].Key != oncelog.BridgeKey {
+	if held, err := c.Held(t.Context())("pay/once/1"); err != nil || len(held) == 0 || held[0].Key != oncelog.GapFillerKey {
 		t.Errorf("the bridge's slot holds %v: %v", held, err)
 	}
 }

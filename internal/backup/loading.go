@@ -20,7 +20,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/store/codec"
 )
 
@@ -46,8 +46,8 @@ type tableLoad struct {
 	layout *topology.Map
 	omit   func(slot string) bool
 	doubt  bool
-	name   string // as in [books.Loaded]
-	before map[uint32]books.Loaded
+	name   string // as in [retention.Loaded]
+	before map[uint32]retention.Loaded
 	loads  *window
 	// subject begins the mark. If unsure is set, a load of an earlier run may have reached only a minority.
 	subject string
@@ -122,7 +122,7 @@ func (r Restore) subjectOf(report Report) string {
 }
 
 // lacking returns the groups that are not whole.
-func (l *tableLoad) lacking(reached map[uint32]books.Loaded) (groups []uint32) {
+func (l *tableLoad) lacking(reached map[uint32]retention.Loaded) (groups []uint32) {
 	for group := range uint32(len(l.layout.Groups)) {
 		if len(l.report.tables) > 0 && !reached[group].Whole {
 			groups = append(groups, group)
@@ -189,8 +189,8 @@ type lane struct {
 
 // recipient is one group of a lane. It has one load under way at most, so that its progress has no gap.
 type recipient struct {
-	reached books.Loaded // with all that has been dealt to it
-	skip    int          // so many were loaded by an earlier run
+	reached retention.Loaded // with all that has been dealt to it
+	skip    int              // so many were loaded by an earlier run
 	sent    int
 	load    []byte
 	limit   int // of that
@@ -203,7 +203,7 @@ func (la lane) run(ctx context.Context) error {
 	damaged := slices.ContainsFunc(la.tables, func(t *table) bool { return isDamaged(*t) })
 	recipients := make([]*recipient, len(la.layout.Groups))
 	for _, group := range la.groups {
-		t := &recipient{reached: books.Loaded{Tables: la.name, Group: group}, turn: make(chan struct{}, 1), limit: la.nextLimit(), marred: damaged}
+		t := &recipient{reached: retention.Loaded{Tables: la.name, Group: group}, turn: make(chan struct{}, 1), limit: la.nextLimit(), marred: damaged}
 		if recipients[group] = t; !damaged { // with pieces missing, a count names no place
 			t.skip = la.before[group].Decisions
 			t.sent = t.skip

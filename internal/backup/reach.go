@@ -13,7 +13,7 @@ import (
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/seal"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -157,7 +157,7 @@ func (h header) retiredNames() func(slot string) bool {
 func (h header) doubts() func(slot string) error {
 	unasked := h.unasked()
 	hidden := slices.DeleteFunc(slices.Clone(h.Retired), func(step stream.Span) bool {
-		return !step.IsLoose() || !slices.ContainsFunc(h.Sealed, func(sealed stream.Span) bool { return books.Hides(sealed, step) })
+		return !step.IsLoose() || !slices.ContainsFunc(h.Sealed, func(sealed stream.Span) bool { return retention.Hides(sealed, step) })
 	})
 	if len(unasked)+len(hidden) == 0 {
 		return nil

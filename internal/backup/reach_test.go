@@ -17,7 +17,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/seal"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -109,7 +109,7 @@ func TestARunDoesNotKeepUndatedNamesWhoseRetirementIsUnderWay(t *testing.T) {
 	for _, retire := range []bool{false, true} {
 		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set(access.ClusterHeader, "c")
-			_ = json.NewEncoder(w).Encode(books.Contents{UnderWay: []books.Pending{{Order: books.Order{Span: step, Retire: retire}}}})
+			_ = json.NewEncoder(w).Encode(retention.Contents{UnderWay: []retention.Pending{{Order: retention.Order{Span: step, Retire: retire}}}})
 		}))
 		defer node.Close()
 		r := Restore{Folder: f, Undated: admin.KeepUndated, Cluster: &admin.Client{Addresses: []string{node.Listener.Addr().String()}, Cluster: "c", Timeout: time.Minute}}

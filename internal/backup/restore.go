@@ -19,7 +19,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -264,7 +264,7 @@ func (r Restore) checkKept(ctx context.Context, report Report) (kept bool, _ err
 		return false, nil
 	}
 	read, err := r.Cluster.Books(ctx)
-	ordered := books.Contents(read).Retirements()
+	ordered := retention.Contents(read).Retirements()
 	for _, order := range read.UnderWay { // it ends even though its run has stopped
 		if order.Retire {
 			ordered = append(ordered, order.Span)
@@ -299,7 +299,7 @@ func (r Restore) checkSettled(ctx context.Context, conflicts []admin.Conflict) e
 		if err != nil {
 			return err
 		}
-		if found.Decision == nil && !slices.ContainsFunc(ordered.Receipts, func(r books.Receipt) bool { return r.Retire && r.Span.Contains(c.Slot) }) {
+		if found.Decision == nil && !slices.ContainsFunc(ordered.Receipts, func(r retention.Receipt) bool { return r.Retire && r.Span.Contains(c.Slot) }) {
 			open.WriteString(c.String())
 		}
 	}
@@ -342,7 +342,7 @@ func (l *loading) load(ctx context.Context, layout *topology.Map) error {
 		},
 		Progress: func(line, _ int, result admin.Imported) { l.loaded(ctx, line-len(head), result) },
 	}
-	if layout.BridgesAtOpening() {
+	if layout.FillsGapsAtOpening() {
 		importer.NameLogs = l.Cluster.NameLogs
 	}
 	export, into := io.Pipe()

@@ -272,8 +272,8 @@ func TestALogThatIsNamedAsTheClusterOpensIsBridgedOrRefused(t *testing.T) {
 	page, err := c.Export(t.Context(), 0, "job/", "")
 	must(t, err)
 	for i := range named {
-		if bridge := fmt.Sprintf("job/%d/once/1", i); !slices.ContainsFunc(page.Decisions, func(d admin.Decision) bool { return d.Slot == bridge }) {
-			t.Errorf("%s is still a gap", bridge)
+		if filler := fmt.Sprintf("job/%d/once/1", i); !slices.ContainsFunc(page.Decisions, func(d admin.Decision) bool { return d.Slot == filler }) {
+			t.Errorf("%s is still a gap", filler)
 		}
 	}
 }

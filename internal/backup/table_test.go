@@ -31,7 +31,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/store/codec"
 )
 
@@ -242,10 +242,10 @@ func TestTablesAreRestoredIntoAnyNumberOfGroupsByAnyNumberOfCopies(t *testing.T)
 			_, err = c.SetRestore(t.Context(), topology.Restore{Stage: topology.RestoreOpened})
 			must(t, err)
 			held := c.held()
-			bridge := held["pay/once/1"]
-			bridge.Proposal.At = 0
-			if held["pay/once/1"] = bridge; !maps.Equal(held, want) {
-				t.Errorf("it holds %d decisions, want %d; the bridge is %+v", len(held), len(want), bridge)
+			filler := held["pay/once/1"]
+			filler.Proposal.At = 0
+			if held["pay/once/1"] = filler; !maps.Equal(held, want) {
+				t.Errorf("it holds %d decisions, want %d; the bridge is %+v", len(held), len(want), filler)
 			}
 		})
 	}
@@ -293,7 +293,7 @@ func TestNothingIsSealedWhileTablesAreLoading(t *testing.T) {
 // expectRefusal tries until the reason is that tables are loading, since a busy machine may give another.
 func (c *target) expectRefusal(what string, try func() error) {
 	c.t.Helper()
-	for err, began := try(), time.Now(); !strings.Contains(fmt.Sprint(err), books.ErrTakesTables.Error()); err = try() {
+	for err, began := try(), time.Now(); !strings.Contains(fmt.Sprint(err), retention.ErrTakesTables.Error()); err = try() {
 		if err == nil || time.Since(began) > time.Minute {
 			c.t.Fatalf("while tables are loading, %s ends with %v", what, err)
 		}
@@ -381,7 +381,7 @@ func TestAnEncryptedBackupIsResumedAndMergedWithoutItsPrivateKeyAndShowsNoName(t
 	synctest.Test(t, func(t *testing.T) {
 		old.start = time.Now()
 		old.books = func() admin.Books {
-			return admin.Books{Receipts: []books.Receipt{{Order: books.Order{Span: prefixes("private/")[0]}}}, Rules: []books.Rule{{Prefix: "private-rule/", KeepSeconds: 86400}}}
+			return admin.Books{Receipts: []retention.Receipt{{Order: retention.Order{Span: prefixes("private/")[0]}}}, Rules: []retention.Rule{{Prefix: "private-rule/", KeepSeconds: 86400}}}
 		}
 		b := old.backup(f)
 		b.EncryptTo, b.UntilComplete = public, false

@@ -7,32 +7,32 @@ import (
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/core/seal"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // sealing returns the books of a cluster with one seal, which is under way between two times.
 func sealing(from, until time.Time) func() admin.Books {
-	return ordering(books.Order{Span: prefixes("2")[0]}, from, until)
+	return ordering(retention.Order{Span: prefixes("2")[0]}, from, until)
 }
 
-func ordering(order books.Order, from, until time.Time) func() admin.Books {
+func ordering(order retention.Order, from, until time.Time) func() admin.Books {
 	return func() (b admin.Books) {
 		if !time.Now().Before(until) {
-			b.Receipts = []books.Receipt{{Order: order}}
+			b.Receipts = []retention.Receipt{{Order: order}}
 		} else if !time.Now().Before(from) {
-			b.UnderWay = []books.Pending{{Order: order}}
+			b.UnderWay = []retention.Pending{{Order: order}}
 		}
 		return b
 	}
 }
 
 func TestABackupIsNotCompleteWithoutASealThatWasUnderWayAtItsStart(t *testing.T) {
-	expectWaitForOrder(t, books.Order{Span: prefixes("2")[0]})
+	expectWaitForOrder(t, retention.Order{Span: prefixes("2")[0]})
 }
 
 // expectWaitForOrder backs up a cluster in which a seal is under way for the first seconds.
-func expectWaitForOrder(t *testing.T, order books.Order) {
+func expectWaitForOrder(t *testing.T, order retention.Order) {
 	synctest.Test(t, func(t *testing.T) {
 		c := ticking{start: time.Now(), books: ordering(order, time.Now(), time.Now().Add(9*time.Second))}
 		f, _ := memFolder(t)
@@ -48,7 +48,7 @@ func TestABackupIsNotCompleteWithoutTheSealOfAStepThatWasCutShort(t *testing.T) 
 }
 
 func TestABackupIsNotCompleteWithoutTheSealOfARuleThatHasNoPrefix(t *testing.T) {
-	order := books.Order{Span: stream.Span{Span: seal.Span{Kind: seal.KindStrictDated, Watermark: 1000}}}
+	order := retention.Order{Span: stream.Span{Span: seal.Span{Kind: seal.KindStrictDated, Watermark: 1000}}}
 	expectWaitForOrder(t, order)
 }
 

@@ -71,12 +71,12 @@ type calm struct {
 	even      bool
 	random    *rand.Rand
 
-	nodes    []*node
-	steward  *node // with Scenario.Steps
-	now      time.Duration
-	agenda   []appointment // by time
-	steps    int
-	timeouts [paxos.MaxSeats + 2]int
+	nodes       []*node
+	coordinator *node // with Scenario.Steps
+	now         time.Duration
+	agenda      []appointment // by time
+	steps       int
+	timeouts    [paxos.MaxSeats + 2]int
 	// decided is set once a proposer has been told the decision.
 	decided bool
 	sealers []replica.Attestation
@@ -214,7 +214,7 @@ func (c *calm) plan(n *node) {
 		return
 	}
 	c.planSeal(n)
-	if n == c.steward && c.moving() {
+	if n == c.coordinator && c.moving() {
 		c.want(n, decideDue, func() time.Duration { return pullInterval })
 	}
 	if n.disk.flushing != nil {

@@ -12,7 +12,7 @@ import (
 )
 
 // With Scenario.Steps the first seat moves by the rules of package moves, and with Crossing the second too. The last founder stands for the control group
-// and its steward: it alone decides each version of the map, and never forgets one. A learner or a new holder may
+// and its coordinator: it alone decides each version of the map, and never forgets one. A learner or a new holder may
 // report its stage at any time. Each node of those seats follows the maps that reach it, and discards its records
 // whenever the rules allow. The other founders keep the first map.
 //
@@ -25,7 +25,7 @@ type edition struct {
 	second  moves.Seat
 }
 
-// control is what the steward knows.
+// control is what the coordinator knows.
 type control struct {
 	decided edition
 	// removed is set once the operator has removed the first new node.
@@ -53,7 +53,7 @@ const (
 	goalRescued   = "a seat granted out of turn"
 )
 
-func (s *Scenario) steward() int { return s.Replicas - 1 }
+func (s *Scenario) coordinator() int { return s.Replicas - 1 }
 
 func (s *Scenario) movingSeats() int { return 1 + once(s.Crossing) }
 
@@ -156,10 +156,10 @@ func (n *node) offerSteps(offer offer) {
 	}
 	if report := n.stage(); report.term > 0 && report.stage >= moves.Learned {
 		offer("report the stage", "", func(env *check.Env) {
-			env.Send(g.steward(), stagePacket+packet([]byte{byte(report.term), byte(report.stage)}))
+			env.Send(g.coordinator(), stagePacket+packet([]byte{byte(report.term), byte(report.stage)}))
 		})
 	}
-	if n.id != g.steward() {
+	if n.id != g.coordinator() {
 		return
 	}
 	if !n.control.removed && !g.Crossing {
@@ -204,7 +204,7 @@ func (n *node) removeNewNode(env *check.Env) {
 	n.decide(env, steps)
 }
 
-// hearStage acts on one report as early as a steward could: it takes the seats that stay to vote, and all else to be away.
+// hearStage acts on one report as early as a coordinator could: it takes the seats that stay to vote, and all else to be away.
 func (n *node) hearStage(env *check.Env, from int, report stageReport) {
 	stages := make([]stageReport, n.group.nodes())
 	for id := n.group.movingSeats(); id < n.group.Replicas; id++ {
@@ -276,32 +276,32 @@ func (n *node) startIdle() {
 }
 
 // spreadMap gives the connected nodes the decided map, and leaves those without a replica out of the calm. It
-// reports whether the steward is among them.
+// reports whether the coordinator is among them.
 func (c *calm) spreadMap(g *group) bool {
-	if !c.connected.has(g.steward()) {
+	if !c.connected.has(g.coordinator()) {
 		return false
 	}
-	c.steward = c.run.Nodes[g.steward()].(*node)
+	c.coordinator = c.run.Nodes[g.coordinator()].(*node)
 	for _, n := range c.nodes {
-		n.follow(c.steward.control.decided)
+		n.follow(c.coordinator.control.decided)
 	}
 	c.nodes = slices.DeleteFunc(c.nodes, func(n *node) bool { return n.idle })
 	return true
 }
 
-// survey tells the steward the stages of the connected nodes.
+// survey tells the coordinator the stages of the connected nodes.
 func (c *calm) survey() {
 	for _, n := range c.nodes {
-		c.steward.control.stages[n.id] = n.stage()
+		c.coordinator.control.stages[n.id] = n.stage()
 	}
 }
 
 // moving reports whether the map has yet to record a move that the connected nodes could end.
 func (c *calm) moving() bool {
-	if c.steward == nil {
+	if c.coordinator == nil {
 		return false
 	}
-	row := c.steward.group.row(c.steward.control.decided)
+	row := c.coordinator.group.row(c.coordinator.control.decided)
 	for i, seat := range row {
 		stuck := func(s moves.Seat) bool { return s != seat && s.Moving() && !c.reaches(s.Node) }
 		if c.reaches(seat.Learner.Node) && c.mayCopy(row, i) && !slices.ContainsFunc(row, stuck) || seat.Moving() && c.reaches(seat.Node) {
@@ -324,10 +324,10 @@ func (c *calm) mayCopy(row moves.Group, seat int) bool {
 
 // cannotLearn reports whether n is a learner that rightly waits for a seat that is away. It is no member yet, and owes no vote.
 func (c *calm) cannotLearn(n *node) bool {
-	if c.steward == nil {
+	if c.coordinator == nil {
 		return false
 	}
-	row := n.group.row(c.steward.control.decided)
+	row := n.group.row(c.coordinator.control.decided)
 	seat := slices.IndexFunc(row, func(s moves.Seat) bool { return s.Learner.Node == nodeID(n.id) })
 	return seat >= 0 && !c.mayCopy(row, seat)
 }

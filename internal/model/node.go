@@ -31,7 +31,7 @@ type node struct {
 	settled bool
 	// returned is set at the old holder once a later map has given it its seat back.
 	returned bool
-	// edition is the map that the node has stored, and control is the steward's alone: see moves.go.
+	// edition is the map that the node has stored, and control is the coordinator's alone: see moves.go.
 	edition edition
 	control control
 	// restored is set once the disk has gone back to its snapshot.

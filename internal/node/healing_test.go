@@ -42,7 +42,7 @@ func (c *cluster) hasSeats(at, i int, seats bool) {
 	})
 }
 
-// healingSays waits until some steward does.
+// healingSays waits until some coordinator does.
 func (c *cluster) healingSays(state members.HealingState, text string) {
 	c.t.Helper()
 	c.eventually(func() error {
@@ -61,7 +61,7 @@ func (c *cluster) healingSays(state members.HealingState, text string) {
 
 func TestNodesThatDieInTurnLoseTheirSeatsAndOneThatReturnsIsUsedAgain(t *testing.T) {
 	c := startHealing(t, 7)
-	for dead := range 2 { // each is the first steward when it dies
+	for dead := range 2 { // each is the first coordinator when it dies
 		c.stop(dead)
 		c.hasSeats(6, dead, false)
 	}
@@ -192,7 +192,7 @@ func TestHealingNamesALearnerThatItWaitsFor(t *testing.T) {
 	c.changeUntil(0, topology.Change{Add: spare}, done)
 	c.stop(2)
 	layout := c.members[0].Map()
-	d, _ := layout.Heal(topology.Findings{Overdue: []uint32{3}}) // as a steward would, just before the spare fails
+	d, _ := layout.Heal(topology.Findings{Overdue: []uint32{3}}) // as a coordinator would, just before the spare fails
 	d, err := layout.Plan(d, map[uint32]bool{3: true})
 	if err != nil {
 		t.Fatal(err)

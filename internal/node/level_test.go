@@ -10,7 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 )
 
 // halfUpgraded returns a cluster of format 3, with a member that has never answered.
@@ -36,19 +36,19 @@ func TestAStoredRuleWaitsForEveryMemberAndThenSparesAMonthAndAnID(t *testing.T) 
 	const dated, undated = "pay/2024/03/05/42", "pay/2024/03/01HR1Z16RYQ4T8N2W7XKJ5C3VD"
 	c.expect(0, propose(dated, "k", "v"), node.Won, "v")
 	c.expect(0, propose(undated, "k", "v"), node.Won, "v")
-	rule := books.Rule{Prefix: "pay/", KeepSeconds: 1, Watermark: time.Now().Add(-time.Second), ID: "1"}
-	stored, _ := json.Marshal(books.Ledger{Version: 1, Cluster: c.layout.Cluster.String(), Rules: []books.Rule{rule}})
+	rule := retention.Rule{Prefix: "pay/", KeepSeconds: 1, Watermark: time.Now().Add(-time.Second), ID: "1"}
+	stored, _ := json.Marshal(retention.Ledger{Version: 1, Cluster: c.layout.Cluster.String(), Rules: []retention.Rule{rule}})
 	c.expect(0, propose(topology.LedgerPrefix+"version/fffffffffffffffe", "k", string(stored)), node.Won, string(stored))
 
 	if waits {
 		c.awaitEach([]int{0, 1, 2}, "has a watermark that has not outlasted a try to raise the level", func(m *member) bool {
-			rules := m.Books().Report().Ledger.Rules
+			rules := m.Retention().Report().Ledger.Rules
 			return len(rules) == 1 && rules[0].Watermark.Sub(rule.Watermark) > 6*time.Second
 		})
-		if _, err := c.members[0].Books().SetRule(t.Context(), rule); !errors.Is(err, books.ErrMistaken) || c.members[0].Map().Level != 3 {
+		if _, err := c.members[0].Retention().SetRule(t.Context(), rule); !errors.Is(err, retention.ErrMistaken) || c.members[0].Map().Level != 3 {
 			t.Fatalf("beside a member that has never answered, the level is %d, and a new rule gets %v", c.members[0].Map().Level, err)
 		}
-		if _, err := c.members[0].Books().Estimate(t.Context(), rule.Span()); !errors.Is(err, books.ErrMistaken) || !strings.Contains(err.Error(), "upgrade") {
+		if _, err := c.members[0].Retention().Estimate(t.Context(), rule.Span()); !errors.Is(err, retention.ErrMistaken) || !strings.Contains(err.Error(), "upgrade") {
 			t.Errorf("the estimate for a new rule does not ask for the upgrade: %v", err)
 		}
 		c.expect(0, read(dated), node.Decided, "v")

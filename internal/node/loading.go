@@ -19,7 +19,7 @@ import (
 
 // A restore writes decisions to the replicas as tables, with no ballot. That is safe only for a slot for which nothing else can be
 // chosen. The cluster is closed to clients, and begins no import or seal while it takes tables. But earlier ones may have ended, or
-// be under way. So a slot is left for the caller to propose if it has been claimed (books/claims.go), or a majority has a trace of
+// be under way. So a slot is left for the caller to propose if it has been claimed (retention/claims.go), or a majority has a trace of
 // it: earlier releases made no claims, and a recovery forgets them. Each replica looks again as it writes (host/restoring.go).
 // The rest are restored once they are durable on a majority, where every later ballot meets them.
 
@@ -82,7 +82,7 @@ func (rd *RecordReader) Load(ctx context.Context, group uint32, decisions []byte
 // withoutTraces sets apart the slots for which some replica of a majority holds anything but the same decision, or a seal, and
 // those that are claimed and not yet decided.
 func (rd *RecordReader) withoutTraces(ctx context.Context, group uint32, decisions []byte) (rest []byte, others []string, _ error) {
-	claims, err := rd.node.books.Claims(ctx)
+	claims, err := rd.node.retention.Claims(ctx)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/store/codec"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -59,7 +59,7 @@ func (c *cluster) expectLoad(left ...string) {
 
 func TestATableLeavesOutTheSlotOfAnImportThatIsUnderWay(t *testing.T) {
 	c := startClosed(t)
-	claim := func() error { return c.members[1].Books().Claim(t.Context(), slices.Values([]string{"b"})) }
+	claim := func() error { return c.members[1].Retention().Claim(t.Context(), slices.Values([]string{"b"})) }
 	c.eventually(claim)
 	c.takeTables()
 	c.expectLoad("b")
@@ -68,7 +68,7 @@ func TestATableLeavesOutTheSlotOfAnImportThatIsUnderWay(t *testing.T) {
 	c.eventually(func() error {
 		if err := claim(); err == nil {
 			t.Error("a slot that was claimed before may be imported while tables are loading")
-		} else if !errors.Is(err, books.ErrTakesTables) {
+		} else if !errors.Is(err, retention.ErrTakesTables) {
 			return err
 		}
 		return nil
@@ -78,15 +78,15 @@ func TestATableLeavesOutTheSlotOfAnImportThatIsUnderWay(t *testing.T) {
 func TestATableIsProposedIfASealMayBeUnderWay(t *testing.T) {
 	c := startClosed(t)
 	c.eventually(func() error {
-		return c.members[1].Books().ClaimForSeal(t.Context(), stream.Span{Span: seal.Prefix("b")})
+		return c.members[1].Retention().ClaimForSeal(t.Context(), stream.Span{Span: seal.Prefix("b")})
 	})
 	c.takeTables()
 	c.expectLoad("a", "b", "c")
 }
 
 func TestASealThatHasEndedAsARetirementClaimsNothingAndMayBeRepeated(t *testing.T) {
-	c, order := startClosed(t), books.Order{Span: stream.Span{Span: seal.Prefix("z")}, RetireIfEmpty: true}
-	claim := func() error { return c.members[1].Books().ClaimForSeal(t.Context(), order.Span) }
+	c, order := startClosed(t), retention.Order{Span: stream.Span{Span: seal.Prefix("z")}, RetireIfEmpty: true}
+	claim := func() error { return c.members[1].Retention().ClaimForSeal(t.Context(), order.Span) }
 	c.eventually(claim)
 	c.carry(1, order)
 	c.takeTables()
@@ -99,16 +99,16 @@ func TestAllLoadsOfOnePeriodHeedTheSameClaims(t *testing.T) {
 	c := startClosed(t)
 	c.takeTables()
 	covered := func() bool {
-		var claims books.Claims
+		var claims retention.Claims
 		c.eventually(func() (err error) {
-			claims, err = c.members[0].Books().Claims(t.Context())
+			claims, err = c.members[0].Retention().Claims(t.Context())
 			return err
 		})
 		return claims.Cover("b")
 	}
 	first := covered()
 	c.setLoaded("paused")
-	c.eventually(func() error { return c.members[1].Books().Claim(t.Context(), slices.Values([]string{"b"})) })
+	c.eventually(func() error { return c.members[1].Retention().Claim(t.Context(), slices.Values([]string{"b"})) })
 	c.takeTables()
 	again := covered()
 	if c.setLoaded(topology.LoadingTables + "@2"); first || again || !covered() {

@@ -64,7 +64,7 @@ func (c *cluster) changeUntil(at int, change topology.Change, wanted func(member
 func begun(p members.Progress) bool { return p.Begun }
 func done(p members.Progress) bool  { return p.Done }
 
-// grant gives the learners their seats, as a steward would if they had learned and then gone away. In a group with several,
+// grant gives the learners their seats, as a coordinator would if they had learned and then gone away. In a group with several,
 // all but the first are granted out of turn.
 func (c *cluster) grant(at int) {
 	c.t.Helper()

@@ -13,8 +13,8 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/node/books"
-	"github.com/verdict-project/verdict/internal/node/ticket"
+	"github.com/verdict-project/verdict/internal/node/cmdtoken"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/node/upkeep"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -24,13 +24,13 @@ type order func(context.Context, *node.Node) error
 
 func setRule(keep time.Duration) order {
 	return func(ctx context.Context, n *node.Node) error {
-		_, err := n.Books().SetRule(ctx, books.Rule{Prefix: "pay/", KeepSeconds: int64(keep.Seconds()), Watermark: time.Now().Add(-keep)})
+		_, err := n.Retention().SetRule(ctx, retention.Rule{Prefix: "pay/", KeepSeconds: int64(keep.Seconds()), Watermark: time.Now().Add(-keep)})
 		return err
 	}
 }
 
 func unsetRule(ctx context.Context, n *node.Node) error {
-	_, err := n.Books().UnsetRule(ctx, "pay/")
+	_, err := n.Retention().UnsetRule(ctx, "pay/")
 	return err
 }
 
@@ -41,35 +41,35 @@ func healAfter(after time.Duration) order {
 	}
 }
 
-func (c *cluster) present(at int, t ticket.Ticket, o order) error {
-	ctx, err := c.members[at].Tickets().Admit(c.t.Context(), t)
+func (c *cluster) present(at int, t cmdtoken.Token, o order) error {
+	ctx, err := c.members[at].Tokens().Admit(c.t.Context(), t)
 	if err != nil {
 		return err
 	}
 	return o(ctx, c.members[at].Node)
 }
 
-// ticketFor returns the ticket with which a command that begins now sends its order.
-func (c *cluster) ticketFor(at int, o order) ticket.Ticket {
+// tokenFor returns the token with which a command that begins now sends its order.
+func (c *cluster) tokenFor(at int, o order) cmdtoken.Token {
 	c.t.Helper()
-	err := c.present(at, *ticket.New(time.Minute), o)
-	renewal, renewed := errors.AsType[*ticket.Renewal](err)
+	err := c.present(at, *cmdtoken.New(time.Minute), o)
+	renewal, renewed := errors.AsType[*cmdtoken.Renewal](err)
 	if !renewed {
 		c.t.Fatalf("a request for a ticket gets %v", err)
 	}
-	return renewal.Ticket
+	return renewal.Token
 }
 
 func (c *cluster) give(at int, o order) {
 	c.t.Helper()
-	if err := c.present(at, c.ticketFor(at, o), o); err != nil {
+	if err := c.present(at, c.tokenFor(at, o), o); err != nil {
 		c.t.Fatal(err)
 	}
 }
 
 func (c *cluster) expectEmptyLedger(at int, why string) {
 	c.t.Helper()
-	if l, err := c.members[at].Books().Latest(c.t.Context()); err != nil || len(l.Rules)+len(l.UnderWay) > 0 {
+	if l, err := c.members[at].Retention().Latest(c.t.Context()); err != nil || len(l.Rules)+len(l.UnderWay) > 0 {
 		c.t.Errorf("%s, the ledger is %+v: %v", why, l, err)
 	}
 }
@@ -77,7 +77,7 @@ func (c *cluster) expectEmptyLedger(at int, why string) {
 func TestALateRequestBringsNoRuleBack(t *testing.T) {
 	onWires(t, 3, 1, func(t *testing.T, w *wired) {
 		short := setRule(time.Second)
-		taken := w.ticketFor(0, short)
+		taken := w.tokenFor(0, short)
 		if err := w.present(1, taken, short); err != nil {
 			t.Fatal(err)
 		}
@@ -87,12 +87,12 @@ func TestALateRequestBringsNoRuleBack(t *testing.T) {
 		}
 		w.expectEmptyLedger(2, "after a repeat")
 
-		late := w.ticketFor(0, short)
+		late := w.tokenFor(0, short)
 		w.give(1, unsetRule)
-		if err := w.present(0, late, short); !errors.Is(err, ticket.ErrOvertaken) {
+		if err := w.present(0, late, short); !errors.Is(err, cmdtoken.ErrOvertaken) {
 			t.Errorf("an order from before an unset gets %v", err)
 		}
-		lapsed := w.ticketFor(0, short)
+		lapsed := w.tokenFor(0, short)
 		time.Sleep(10 * time.Second)
 		_ = w.present(0, lapsed, short) // nobody is left to hear the answer
 		w.expectEmptyLedger(2, "after late requests")
@@ -102,11 +102,11 @@ func TestALateRequestBringsNoRuleBack(t *testing.T) {
 func TestARetirementThatIsLateForTheSettlingOfTheBooksIsNotTaken(t *testing.T) {
 	onWires(t, 3, 1, func(t *testing.T, w *wired) {
 		retire := func(ctx context.Context, n *node.Node) error {
-			_, err := n.Books().Carry(ctx, orderFor("pay/", true))
+			_, err := n.Retention().Carry(ctx, orderFor("pay/", true))
 			return err
 		}
-		late := w.ticketFor(0, retire)
-		if err := w.members[1].Books().Settle(t.Context()); err != nil || w.present(0, late, retire) == nil {
+		late := w.tokenFor(0, retire)
+		if err := w.members[1].Retention().Settle(t.Context()); err != nil || w.present(0, late, retire) == nil {
 			t.Errorf("it was taken, or the books were not settled: %v", err)
 		}
 		w.decide(0, "pay/", 1)
@@ -116,7 +116,7 @@ func TestARetirementThatIsLateForTheSettlingOfTheBooksIsNotTaken(t *testing.T) {
 func TestAnOrderThatChangesNothingStillEndsALoneVote(t *testing.T) {
 	onWires(t, 3, 1, func(t *testing.T, w *wired) {
 		w.give(0, healAfter(time.Hour))
-		rule, _ := json.Marshal(books.Ledger{Version: 1, Cluster: w.layout.Cluster.String(), Rules: []books.Rule{{Prefix: "pay/", KeepSeconds: 1, Paused: true}}})
+		rule, _ := json.Marshal(retention.Ledger{Version: 1, Cluster: w.layout.Cluster.String(), Rules: []retention.Rule{{Prefix: "pay/", KeepSeconds: 1, Paused: true}}})
 		votes := map[string]paxos.Record{}
 		for slot, value := range map[string][]byte{
 			topology.LedgerPrefix + "version/fffffffffffffffe": rule,
@@ -143,13 +143,13 @@ func TestAnOrderThatChangesNothingStillEndsALoneVote(t *testing.T) {
 func TestALateOrWaitingChangeOfTheMapUndoesNoLaterOne(t *testing.T) {
 	onWires(t, 3, 1, func(t *testing.T, w *wired) {
 		first := healAfter(time.Hour)
-		taken, late := w.ticketFor(0, first), w.ticketFor(0, first)
+		taken, late := w.tokenFor(0, first), w.tokenFor(0, first)
 		if err := w.present(1, taken, first); err != nil {
 			t.Fatal(err)
 		}
 		w.give(1, healAfter(2*time.Hour))
-		for _, stale := range []ticket.Ticket{taken, late, {ID: 1, Follows: true}} {
-			if err := w.present(0, stale, first); !errors.Is(err, ticket.ErrOvertaken) || w.members[0].Map().HealAfter != topology.HealAfter(2*time.Hour) {
+		for _, stale := range []cmdtoken.Token{taken, late, {ID: 1, Follows: true}} {
+			if err := w.present(0, stale, first); !errors.Is(err, cmdtoken.ErrOvertaken) || w.members[0].Map().HealAfter != topology.HealAfter(2*time.Hour) {
 				t.Errorf("%v gets %v, and the map heals after %v", stale, err, w.members[0].Map().HealAfter)
 			}
 		}
@@ -160,7 +160,7 @@ func TestALateDrainOrUndrainUndoesNoLaterOne(t *testing.T) {
 	onWires(t, 5, 1, func(t *testing.T, w *wired) {
 		steps := func(steps ...upkeep.Step) order {
 			return func(ctx context.Context, n *node.Node) error {
-				err := ticket.Check(ctx)
+				err := cmdtoken.Check(ctx)
 				for i := 0; i < len(steps) && err == nil; i++ {
 					err = n.Upkeep().Order(ctx, steps[i], []uint32{5})[0]
 				}
@@ -169,7 +169,7 @@ func TestALateDrainOrUndrainUndoesNoLaterOne(t *testing.T) {
 		}
 		orders := map[bool]order{true: steps(upkeep.Announce, upkeep.Park), false: steps(upkeep.Undrain)}
 		for _, drained := range []bool{true, false} {
-			late := w.ticketFor(0, orders[!drained])
+			late := w.tokenFor(0, orders[!drained])
 			time.Sleep(time.Second)
 			w.give(1, orders[drained])
 			if err := w.present(0, late, orders[!drained]); err == nil || w.members[4].Replicas().Parked() != drained {
@@ -236,10 +236,10 @@ func TestANodeThatIsTooBusyForQuestionsIsNotLost(t *testing.T) {
 
 func TestARuleThatIsResumedKeepsItsNotation(t *testing.T) {
 	onWires(t, 3, 1, func(t *testing.T, w *wired) {
-		if _, err := w.members[0].Books().SetRule(t.Context(), books.Rule{Prefix: "pay/", KeepSeconds: 1, Compact: true, Paused: true}); err != nil {
+		if _, err := w.members[0].Retention().SetRule(t.Context(), retention.Rule{Prefix: "pay/", KeepSeconds: 1, Compact: true, Paused: true}); err != nil {
 			t.Fatal(err)
 		}
-		if err := setRule(time.Hour)(t.Context(), w.members[1].Node); !errors.Is(err, books.ErrMistaken) {
+		if err := setRule(time.Hour)(t.Context(), w.members[1].Node); !errors.Is(err, retention.ErrMistaken) {
 			t.Errorf("a rule in another notation gets %v", err)
 		}
 	})
@@ -268,7 +268,7 @@ func TestAnUnconfirmedRetirementDeletesNoDecision(t *testing.T) {
 		seal.Prefix("full/"): {"full/1", node.Decided}, seal.Slot("full/1"): {"full/1", node.Decided}, seal.Dated("dated/", now): {"dated/2020-01-01/1", node.Decided},
 		seal.Prefix("empty/"): {"empty/1", node.Retired}, seal.Dated("young/", now): {"young/2020-01-01/1", node.Retired},
 	} {
-		receipt := c.carry(1, books.Order{Span: stream.Span{Span: span}, RetireIfEmpty: true})
+		receipt := c.carry(1, retention.Order{Span: stream.Span{Span: span}, RetireIfEmpty: true})
 		if receipt.Retire != (test.want == node.Retired) {
 			t.Fatalf("%v have the receipt %+v", span, receipt)
 		}
@@ -281,7 +281,7 @@ func TestTheCountBeforeADeletionIsNotThatOfAReplicaThatLags(t *testing.T) {
 		w.decide(0, "pay/", 20)
 		time.Sleep(time.Second)
 		w.members[0].RPC().Handle("estimate", func([]byte) ([]byte, error) { return []byte(`{"records": 1}`), nil })
-		if size, err := w.members[0].Books().Estimate(t.Context(), orderFor("pay/", true).Span); size.Records != 20 {
+		if size, err := w.members[0].Retention().Estimate(t.Context(), orderFor("pay/", true).Span); size.Records != 20 {
 			t.Errorf("20 slots are shown as %+v: %v", size, err)
 		}
 	})

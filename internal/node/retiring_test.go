@@ -16,7 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/recovery"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/failstop"
@@ -177,7 +177,7 @@ func TestASealThatWasUnderWayDoesNotOvertakeTheImportAfterARecovery(t *testing.T
 		}
 		w.stop(append(lost, both...)[:3]...)
 		w.eventually(func() error {
-			_, err := w.members[both[len(both)-1]].Books().Carry(t.Context(), books.Order{Span: stream.Span{Span: seal.Prefix("day/")}})
+			_, err := w.members[both[len(both)-1]].Retention().Carry(t.Context(), retention.Order{Span: stream.Span{Span: seal.Prefix("day/")}})
 			return err
 		})
 		time.Sleep(5 * time.Second)
@@ -257,7 +257,7 @@ func TestASeatThatIsDiscardedAfterOneSlotWasRetiredLeavesNoneOfItsBytes(t *testi
 		if err != nil || len(filesWith(m.fs, "/data", card)) == 0 {
 			t.Fatalf("the record was not planted: %v", err)
 		}
-		w.carry((former+1)%6, books.Order{Span: stream.Span{Span: seal.Slot(card)}, Retire: true})
+		w.carry((former+1)%6, retention.Order{Span: stream.Span{Span: seal.Slot(card)}, Retire: true})
 		time.Sleep(10 * time.Second)
 		w.start(former)
 		time.Sleep(30 * time.Second)

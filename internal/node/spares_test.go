@@ -44,7 +44,7 @@ func TestALearnerWithAFullDiskIsReplaced(t *testing.T) {
 	c.addSpare(full[1].Load)
 	c.stop(2)
 	layout := c.members[0].Map()
-	d, _ := layout.Heal(topology.Findings{Overdue: []uint32{3}}) // as a steward would, just before the disk fills
+	d, _ := layout.Heal(topology.Findings{Overdue: []uint32{3}}) // as a coordinator would, just before the disk fills
 	d, err := layout.Plan(d, map[uint32]bool{3: true})
 	if err != nil {
 		t.Fatal(err)

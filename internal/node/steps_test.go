@@ -12,7 +12,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 )
 
 // onWiresToday is onWires with a clock that is late enough for the time in a name to count.
@@ -28,14 +28,14 @@ func onWiresToday(t *testing.T, size, groups int, story func(*testing.T, *wired)
 
 func (w *wired) setRule(at int, prefix string, keep time.Duration) {
 	w.t.Helper()
-	if _, err := w.members[at].Books().SetRule(w.t.Context(), books.Rule{Prefix: prefix, KeepSeconds: int64(keep.Seconds()), Watermark: time.Now().Add(-keep)}); err != nil {
+	if _, err := w.members[at].Retention().SetRule(w.t.Context(), retention.Rule{Prefix: prefix, KeepSeconds: int64(keep.Seconds()), Watermark: time.Now().Add(-keep)}); err != nil {
 		w.t.Fatal(err)
 	}
 }
 
 func (w *wired) unsetRule(at int, prefix string) {
 	w.t.Helper()
-	if _, err := w.members[at].Books().UnsetRule(w.t.Context(), prefix); err != nil {
+	if _, err := w.members[at].Retention().UnsetRule(w.t.Context(), prefix); err != nil {
 		w.t.Fatal(err)
 	}
 }
@@ -65,12 +65,12 @@ func (w *wired) markGroup(group uint32, m seal.Marker) {
 	marking.Wait()
 }
 
-// stewards returns the control group's nodes by seat, and the other nodes.
-func (w *wired) stewards() (stewards, others []int) {
+// coordinators returns the control group's nodes by seat, and the other nodes.
+func (w *wired) coordinators() (coordinators, others []int) {
 	for _, seat := range w.layout.Groups[0] {
-		stewards = append(stewards, int(seat.Node-1))
+		coordinators = append(coordinators, int(seat.Node-1))
 	}
-	return stewards, slices.DeleteFunc(w.all(), func(i int) bool { return slices.Contains(stewards, i) })
+	return coordinators, slices.DeleteFunc(w.all(), func(i int) bool { return slices.Contains(coordinators, i) })
 }
 
 func TestAStepReachesTheGroupsThatWereStoppedThoughItsRuleHasEnded(t *testing.T) {
@@ -80,15 +80,15 @@ func TestAStepReachesTheGroupsThatWereStoppedThoughItsRuleHasEnded(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			onWiresToday(t, 4, 8, func(_ *testing.T, w *wired) {
-				stewards, others := w.stewards()
-				w.stop(stewards[2], others[0])
+				coordinators, others := w.coordinators()
+				w.stop(coordinators[2], others[0])
 				due := "r/" + uuidAt(time.Now())
-				w.setRule(stewards[0], "r/", time.Second)
+				w.setRule(coordinators[0], "r/", time.Second)
 				time.Sleep(30 * time.Second)
-				end(w, stewards[0])
+				end(w, coordinators[0])
 				spared := "r/" + uuidAt(time.Now())
 				time.Sleep(30 * time.Second)
-				w.stop(stewards[:2]...)
+				w.stop(coordinators[:2]...)
 				w.start(w.all()...)
 				time.Sleep(30 * time.Second)
 				w.expectStage(due, seal.Retired)
@@ -113,8 +113,8 @@ func TestALooseStepThatAnUpgradeCutShortIsFinishedOnlyForNamesWithADate(t *testi
 // The rule is late, so the clock has passed the seal, and the watermark has not.
 func TestTheEndOfARuleRetiresNothingThatIsOnlySealed(t *testing.T) {
 	onWiresToday(t, 3, 4, func(t *testing.T, w *wired) {
-		rule := books.Rule{Prefix: "r/", KeepSeconds: 3600, Watermark: time.Now().Add(-1000 * time.Hour)}
-		if _, err := w.members[0].Books().SetRule(t.Context(), rule); err != nil {
+		rule := retention.Rule{Prefix: "r/", KeepSeconds: 3600, Watermark: time.Now().Add(-1000 * time.Hour)}
+		if _, err := w.members[0].Retention().SetRule(t.Context(), rule); err != nil {
 			t.Fatal(err)
 		}
 		rule.Watermark = time.Now().Add(-2 * time.Hour)
@@ -136,7 +136,7 @@ func TestAStepThatHasOnlySealedEntersTheBooks(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		w.expectStage("r/2024/03/01/y", seal.Sealed)
 		w.expect(0, read("r/2024/03/01/x"), node.Decided, "v")
-		if receipts, err := w.members[0].Books().Receipts(t.Context()); len(receipts) != 1 || receipts[0].Span.Span != step || receipts[0].Retire {
+		if receipts, err := w.members[0].Retention().Receipts(t.Context()); len(receipts) != 1 || receipts[0].Span.Span != step || receipts[0].Retire {
 			t.Errorf("the receipts are %+v: %v", receipts, err)
 		}
 	})
@@ -147,14 +147,14 @@ func TestAnExportHasAStepThatHasJustSealed(t *testing.T) {
 		w.unsetRule(0, "r/")
 		step := seal.Dated("r/", uint64(time.Now().Add(-2*time.Hour).UnixMilli())).Strict()
 		w.markGroup(2, seal.Marker{Span: step, Stage: seal.Sealed})
-		read, err := w.members[0].Books().ReadForExport(t.Context(), "")
+		read, err := w.members[0].Retention().ReadForExport(t.Context(), "")
 		notes := admin.Books(read).Notes("", read.Steps...)
 		if err != nil || len(notes) != 1 || notes[0].Sealed.Span != step {
 			t.Fatalf("the notes are %+v: %v", notes, err)
 		}
 		w.expectStage("r/2024/03/01/y", seal.Sealed)
 		time.Sleep(15 * time.Second)
-		if read, err := w.members[0].Books().Read(t.Context()); err != nil || len(read.Steps) > 0 || len(read.Receipts) != 1 {
+		if read, err := w.members[0].Retention().Read(t.Context()); err != nil || len(read.Steps) > 0 || len(read.Receipts) != 1 {
 			t.Errorf("in the end the books are %+v: %v", read, err)
 		}
 	})
@@ -167,26 +167,26 @@ func TestAnExportNamesTheGroupsThatCannotConfirmAStep(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			onWiresToday(t, 4, 8, func(t *testing.T, w *wired) {
-				stewards, others := w.stewards()
+				coordinators, others := w.coordinators()
 				var stopped []uint32
 				for _, group := range w.layout.GroupsOf(uint32(others[0] + 1)) {
-					if _, both := w.layout.SeatOf(group, uint32(stewards[2]+1)); both {
+					if _, both := w.layout.SeatOf(group, uint32(coordinators[2]+1)); both {
 						stopped = append(stopped, group)
 					}
 				}
-				w.unsetRule(stewards[0], "r/")
+				w.unsetRule(coordinators[0], "r/")
 				step := seal.Dated("r/", uint64(time.Now().Add(-2*time.Hour).UnixMilli())).Strict()
 				w.markGroup(sealed(stopped[0]), seal.Marker{Span: step, Stage: seal.Sealed})
-				w.stop(stewards[2], others[0])
-				for range 2 { // before and after the stewards have looked
-					if read, err := w.members[stewards[0]].Books().ReadForExport(t.Context(), "r/"); err != nil || !slices.Equal(read.Unheard, stopped) || read.Steps != nil {
+				w.stop(coordinators[2], others[0])
+				for range 2 { // before and after the coordinators have looked
+					if read, err := w.members[coordinators[0]].Retention().ReadForExport(t.Context(), "r/"); err != nil || !slices.Equal(read.Unheard, stopped) || read.Steps != nil {
 						t.Fatalf("without the groups %v the books are %+v: %v", stopped, read, err)
 					}
 					time.Sleep(30 * time.Second)
 				}
-				w.start(stewards[2], others[0])
+				w.start(coordinators[2], others[0])
 				w.ready(w.all()...)
-				read, err := w.members[stewards[0]].Books().ReadForExport(t.Context(), "r/")
+				read, err := w.members[coordinators[0]].Retention().ReadForExport(t.Context(), "r/")
 				if notes := admin.Books(read).Notes("r/", read.Steps...); err != nil || read.Unheard != nil || len(notes) != 1 || notes[0].Sealed.Span != step {
 					t.Errorf("with every group the books are %+v: %v", read, err)
 				}
@@ -203,7 +203,7 @@ func TestAnExportHasAStepThatOnlyOneReplicaHasRetired(t *testing.T) {
 		if _, _, err := w.members[0].Replicas().Advance(t.Context(), 0, seal.Marker{Span: step, Stage: seal.Retired}); err != nil {
 			t.Fatal(err)
 		}
-		read, err := w.members[0].Books().Read(t.Context())
+		read, err := w.members[0].Retention().Read(t.Context())
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -238,21 +238,21 @@ func TestNeitherALoneVoteNorAConflictUnderOneRuleHoldsUpAnother(t *testing.T) {
 	})
 }
 
-func TestARuleRetiresInTheGroupsThatTheFirstStewardCannotReach(t *testing.T) {
+func TestARuleRetiresInTheGroupsThatTheFirstCoordinatorCannotReach(t *testing.T) {
 	onWiresToday(t, 10, 10, func(_ *testing.T, w *wired) {
-		stewards, others := w.stewards()
-		w.stop(stewards[0])
+		coordinators, others := w.coordinators()
+		w.stop(coordinators[0])
 		for _, other := range others {
-			w.cuts.Store([2]int{min(stewards[0], other), max(stewards[0], other)}, true)
+			w.cuts.Store([2]int{min(coordinators[0], other), max(coordinators[0], other)}, true)
 		}
-		w.start(stewards[0])
+		w.start(coordinators[0])
 		time.Sleep(5 * time.Second)
-		w.setRule(stewards[2], "r/", 5*time.Second)
+		w.setRule(coordinators[2], "r/", 5*time.Second)
 		time.Sleep(10 * time.Second)
 		due := "r/" + uuidAt(time.Now())
 		time.Sleep(50 * time.Second)
 		for group := range uint32(len(w.layout.Groups)) {
-			w.expect(stewards[2], read(w.nameIn(group, due+"/")), node.Retired, "")
+			w.expect(coordinators[2], read(w.nameIn(group, due+"/")), node.Retired, "")
 		}
 	})
 }

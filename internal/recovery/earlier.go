@@ -10,12 +10,12 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
 // An earlier plan may have left three things that keep an import out: its seals, the slots that were called void under them, and
-// its bridges. None says anything of what the first cluster decided. So SealLater takes back the first two, and every plan the third.
+// its gap fillers. None says anything of what the first cluster decided. So SealLater takes back the first two, and every plan the third.
 //
 // A plan's handover says which seals it imposed, or left out. One of release 0.2.0 wrote none, and a handover can be lost. Any seal may
 // then be an imposed one.
@@ -26,7 +26,7 @@ var errAwaitsImport = errors.New("some groups still lack their seals, as they do
 // planSeals decides what becomes of the seals, and reports whether the old cluster may lack decisions under them because of an earlier recovery.
 func (p *Plan) planSeals(file, layout *topology.Map, surveys []*Survey) (inDoubt bool, _ error) {
 	recovered, known, deferred := file.Restore.Recovery != "", false, false
-	var imposed []books.ImposedSeal
+	var imposed []retention.ImposedSeal
 	for _, s := range surveys {
 		handover, found := s.Handovers[p.From]
 		whole := s.joined(p.From, topology.ControlGroup) && s.Groups[topology.ControlGroup].Records > 0
@@ -72,9 +72,9 @@ func (s *Survey) joined(cluster string, group uint32) bool {
 }
 
 // addImposed returns a list that has each span once.
-func addImposed(all, more []books.ImposedSeal) []books.ImposedSeal {
+func addImposed(all, more []retention.ImposedSeal) []retention.ImposedSeal {
 	for _, imposed := range more {
-		if i := slices.IndexFunc(all, func(o books.ImposedSeal) bool { return o.Span == imposed.Span }); i < 0 {
+		if i := slices.IndexFunc(all, func(o retention.ImposedSeal) bool { return o.Span == imposed.Span }); i < 0 {
 			all = append(all, imposed)
 		} else {
 			groups := new(big.Int).SetBytes(imposed.Groups)
@@ -85,14 +85,14 @@ func addImposed(all, more []books.ImposedSeal) []books.ImposedSeal {
 }
 
 // everySeal returns the seals of prefixes, as if each had been imposed on every group.
-func (p *Plan) everySeal(layout *topology.Map) (all []books.ImposedSeal) {
+func (p *Plan) everySeal(layout *topology.Map) (all []retention.ImposedSeal) {
 	var groups big.Int
 	for group := range layout.Groups {
 		groups.SetBit(&groups, group, 1)
 	}
 	for _, span := range p.Sealed {
 		if span.Kind == seal.KindPrefix {
-			all = append(all, books.ImposedSeal{Span: span, Groups: groups.Bytes()})
+			all = append(all, retention.ImposedSeal{Span: span, Groups: groups.Bytes()})
 		}
 	}
 	return all
@@ -103,7 +103,7 @@ func (p *Plan) everySeal(layout *topology.Map) (all []books.ImposedSeal) {
 func (p *Plan) lacksAnyTrace(layout *topology.Map, surveys []*Survey) bool {
 	missing := p.sealsShortOf(seal.Closed, layout, surveys)
 	for group := range uint32(len(layout.Groups)) {
-		if slices.ContainsFunc(missing, func(m books.ImposedSeal) bool { return m.Span.Kind == seal.KindPrefix && m.In(group) }) &&
+		if slices.ContainsFunc(missing, func(m retention.ImposedSeal) bool { return m.Span.Kind == seal.KindPrefix && m.In(group) }) &&
 			slices.ContainsFunc(surveys, func(s *Survey) bool { return s.joined(p.From, group) }) {
 			return true
 		}
@@ -157,7 +157,7 @@ func (h *Holdings) noteUndecided(entry replica.Entry) {
 	switch r := entry.Record; {
 	case r.Decided:
 		delete(h.Votes, entry.Slot) // a log has both
-	case isBridge(r) || leadsToVoid(r):
+	case isGapFiller(r) || leadsToVoid(r):
 		h.Leftovers = true
 	case r.HasVote():
 		if h.Votes == nil {
@@ -167,9 +167,9 @@ func (h *Holdings) noteUndecided(entry replica.Entry) {
 	}
 }
 
-// isBridge reports whether a record is a vote that [Plan.Bridges] made, and that no replica has since been asked to accept.
-func isBridge(r paxos.Record) bool {
-	return !r.Decided && r.Proposal.Key == oncelog.BridgeKey && r.Voted == lowestBallot(uint32(r.Voted.Boot))
+// isGapFiller reports whether a record is a vote that [Plan.GapFillers] made, and that no replica has since been asked to accept.
+func isGapFiller(r paxos.Record) bool {
+	return !r.Decided && r.Proposal.Key == oncelog.GapFillerKey && r.Voted == lowestBallot(uint32(r.Voted.Boot))
 }
 
 // leadsToVoid reports whether a record is void, or was made by a round under a seal that found no proposal.
@@ -189,7 +189,7 @@ func (p *Plan) clearLeftovers(db *store.Store, groups []uint32, layout *topology
 			var writes []replica.Write
 			err := group.Scan("", after, func(e replica.Entry) bool {
 				_, renewed := own[e.Slot]
-				if _, voted := p.Voted[e.Slot]; isBridge(e.Record) && !renewed || leadsToVoid(e.Record) && !voted && withdrawn.Stage(e.Slot) != seal.Open {
+				if _, voted := p.Voted[e.Slot]; isGapFiller(e.Record) && !renewed || leadsToVoid(e.Record) && !voted && withdrawn.Stage(e.Slot) != seal.Open {
 					writes = append(writes, replica.Write{Slot: e.Slot, Was: e.Record, Now: bare})
 				}
 				return len(writes) < clearedAtOnce

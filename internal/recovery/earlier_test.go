@@ -97,7 +97,7 @@ func TestAPlanTakesBackTheBridgesOfAnEarlierOne(t *testing.T) {
 		}
 		m.sealLater()
 		m.inspect(m.layout, func(s *store.Store) {
-			for slot := range first.Bridges(next) {
+			for slot := range first.GapFillers(next) {
 				if record, err := s.Group(0).Record(slot); err != nil || record.HasVote() {
 					t.Fatalf("%s still has %+v: %v", slot, record, err)
 				}
@@ -107,10 +107,10 @@ func TestAPlanTakesBackTheBridgesOfAnEarlierOne(t *testing.T) {
 }
 
 func TestAPlanKeepsADecidedBridgeAndSaysSo(t *testing.T) {
-	m, bridge := recoveredWithoutANote(t), paxos.Decision(paxos.Proposal{Key: oncelog.BridgeKey, Value: "once/2 result"})
-	m.hold(seal.Sealed, recovery.Records{"pay/once/1": bridge})
+	m, filler := recoveredWithoutANote(t), paxos.Decision(paxos.Proposal{Key: oncelog.GapFillerKey, Value: "once/2 result"})
+	m.hold(seal.Sealed, recovery.Records{"pay/once/1": filler})
 	report := m.sealLater()
-	if record, _ := m.record("pay/once/1"); record != bridge || !strings.Contains(report, "CANNOT take back") {
+	if record, _ := m.record("pay/once/1"); record != filler || !strings.Contains(report, "CANNOT take back") {
 		t.Errorf("the slot has %+v after this report:\n%s", record, report)
 	}
 }

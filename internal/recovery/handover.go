@@ -6,23 +6,23 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 )
 
 // records returns all that the plan itself adds to the survivors.
 func (p *Plan) records(layout *topology.Map) Records {
-	handover := books.Handover{Unsealed: p.LacksSeals, Logs: p.openLogs()}
+	handover := retention.Handover{Unsealed: p.LacksSeals, Logs: p.openLogs()}
 	if !p.Choices.SealLater {
 		handover.Sealed, handover.Imposed = p.Sealed, slices.Clone(p.Unfinished)
 		logs := slices.Collect(maps.Keys(p.LogEnds))
 		for i, imposed := range handover.Imposed {
-			handover.Imposed[i].Bridged = slices.ContainsFunc(logs, imposed.Span.Contains)
+			handover.Imposed[i].Filled = slices.ContainsFunc(logs, imposed.Span.Contains)
 		}
 	}
 	if p.LacksSeals {
 		handover.Deferred = p.Sealed
 	}
-	all := p.Bridges(layout)
+	all := p.GapFillers(layout)
 	maps.Copy(all, p.voids())
 	maps.Copy(all, p.Kept)
 	for slot, value := range handover.Slots(layout.Cluster) {

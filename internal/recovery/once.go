@@ -8,16 +8,16 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
-// Lost disks can leave gaps in a log of the clients' once, as an export can, and a recovery bridges them in the same
+// Lost disks can leave gaps in a log of the clients' once, as an export can, and a recovery fills them in the same
 // slots as an import does (package oncelog). An import may yet bring the real records, so the plan only names the
-// logs, and leaves the bridges to the nodes (admin/recoveredgaps.go).
+// logs, and leaves the gap fillers to the nodes (admin/recoveredgaps.go).
 //
-// No proposal can win in a log that the plan seals, so there the plan writes the bridges itself. It cannot know which of
-// those slots some disk still holds. So such a bridge is not a decision, but a vote whose ballot is below every real
+// No proposal can win in a log that the plan seals, so there the plan writes the gap fillers itself. It cannot know which of
+// those slots some disk still holds. So such a gap filler is not a decision, but a vote whose ballot is below every real
 // one. When the survivors are merged, any real vote or decision replaces it. Otherwise the seal completes it.
 
 // findLogs adds the end of each long log to the plan.
@@ -40,13 +40,13 @@ func (p *Plan) closed() *seal.Markers {
 	return stream.SetOf(p.Sealed, seal.Sealed)
 }
 
-// openLogs returns the logs that the nodes are to bridge. A survey keeps no early record, so the nodes also look whether
+// openLogs returns the logs that the nodes are to fill. A survey keeps no early record, so the nodes also look whether
 // a retired slot of which the plan knows no log has one.
-func (p *Plan) openLogs() (logs []books.LogEnd) {
+func (p *Plan) openLogs() (logs []retention.LogEnd) {
 	closed := p.closed()
 	for _, slot := range slices.Sorted(maps.Keys(p.LogEnds)) {
 		if closed.Stage(slot) == seal.Open {
-			logs = append(logs, books.LogEnd{Slot: slot, Size: p.LogSizes[slot]})
+			logs = append(logs, retention.LogEnd{Slot: slot, Size: p.LogSizes[slot]})
 		}
 	}
 	known := oncelog.LongLogs{}
@@ -55,25 +55,25 @@ func (p *Plan) openLogs() (logs []books.LogEnd) {
 	}
 	doubtful, _ := known.NoteRetired(p.Retired).Ends()
 	for _, slot := range slices.Sorted(maps.Keys(doubtful)) {
-		logs = append(logs, books.LogEnd{Slot: slot})
+		logs = append(logs, retention.LogEnd{Slot: slot})
 	}
 	return logs
 }
 
-// Bridges returns the votes that keep the gaps in the sealed logs short. Layout is the plan's map. The plan's file leaves
+// GapFillers returns the votes that keep the gaps in the sealed logs short. Layout is the plan's map. The plan's file leaves
 // them out, since one log may have 62,499.
-func (p *Plan) Bridges(layout *topology.Map) Records {
-	logs, bridges, closed := oncelog.LongLogs{}, Records{}, p.closed()
+func (p *Plan) GapFillers(layout *topology.Map) Records {
+	logs, fillers, closed := oncelog.LongLogs{}, Records{}, p.closed()
 	for slot, record := range p.LogEnds {
 		if closed.Stage(slot) != seal.Open {
 			logs.Add(slot, record, p.LogSizes[slot])
 		}
 	}
 	ballot := lowestBallot(layout.Version)
-	for slot, proposal := range logs.Bridges() {
-		bridges[slot] = paxos.Record{Promised: ballot, Voted: ballot, Proposal: proposal}
+	for slot, proposal := range logs.GapFillers() {
+		fillers[slot] = paxos.Record{Promised: ballot, Voted: ballot, Proposal: proposal}
 	}
-	return bridges
+	return fillers
 }
 
 // lowestBallot is below every real ballot, which has a round or an era. The map's version orders those of successive recoveries.

@@ -33,7 +33,7 @@ func decided(value string) paxos.Record {
 
 func TestMain(m *testing.M) { localtest.Main(m) }
 
-// recovered is a running cluster. By default a plan only names the logs, and the nodes bridge them.
+// recovered is a running cluster. By default a plan only names the logs, and the nodes fill them.
 type recovered struct {
 	t      *testing.T
 	plan   *recovery.Plan
@@ -118,7 +118,7 @@ func TestTheNodesBridgeARetiredEndIfAnEarlySlotShowsItsLog(t *testing.T) {
 
 func TestTheNodesDoNotCopyOneHighSlotThousandsOfTimes(t *testing.T) {
 	r := recoverDisks(t, 1, recovery.Records{"x/once/999999": decided("once/2 result")})
-	r.expect("x/once/15", "once/2 result") // which is answered only once the bridging has ended
+	r.expect("x/once/15", "once/2 result") // which is answered only once the gaps are filled
 	copies := -1
 	for _, err := range r.caller.List(ctx, client.ListQuery{Prefix: "x/"}) {
 		must(t, err)
@@ -163,7 +163,7 @@ func TestAPlanThatOnlyNamesALogDoesNotGrowWithIt(t *testing.T) {
 	}
 }
 
-// Only in sealed logs does the plan write the bridges itself.
+// Only in sealed logs does the plan write the gap fillers itself.
 var sealedLogs = []stream.Span{{Span: seal.Prefix("pay/")}, {Span: seal.Prefix("x/")}}
 
 func (m *machine) planSealed() (*recovery.Plan, *topology.Map) {
@@ -229,7 +229,7 @@ func TestAResultIsCopiedIntoTheFirstGapHoweverManyRealRecordsPrecedeIt(t *testin
 		claims.Writes = append(claims.Writes, replica.Write{Slot: fmt.Sprint("x/once/", n), Now: voteFor("once/2 claim", paxos.Ballot{Round: 1})})
 	}
 	must(t, errors.Join(s.Commit([]store.Update{{Group: s.Group(0), Batch: claims}}), s.Close()))
-	if plan, next := m.planSealed(); plan.Bridges(next)["x/once/815"].Proposal.Value != "once/2 result" {
+	if plan, next := m.planSealed(); plan.GapFillers(next)["x/once/815"].Proposal.Value != "once/2 result" {
 		t.Error("the gap after slot 799 has no bridge")
 	}
 }
@@ -238,8 +238,8 @@ func TestAPlanDoesNotGrowWithTheNumberInASlotsName(t *testing.T) {
 	plan, next := withALoneHighSlot(t, "once/2 claim").planSealed()
 	var file bytes.Buffer
 	must(t, recovery.Encode(&file, plan))
-	if bridges := len(plan.Bridges(next)); file.Len() > 10_000 || bridges != 999999/16 {
-		t.Errorf("the plan has %d bytes, for %d bridges", file.Len(), bridges)
+	if fillers := len(plan.GapFillers(next)); file.Len() > 10_000 || fillers != 999999/16 {
+		t.Errorf("the plan has %d bytes, for %d bridges", file.Len(), fillers)
 	}
 }
 
@@ -254,8 +254,8 @@ func TestABridgeCopiesTheVoteThatWillWinEvenIntoAGroupOfWhichNothingIsLeft(t *te
 	c.LogEnds = recovery.Records{"pay/once/16": voteFor("once/2 claim", paxos.Ballot{Round: 3})}
 	plan, _, err := recovery.NewPlan(layout, []*recovery.Survey{a, b, c}, recovery.Choices{})
 	must(t, err)
-	if bridges := plan.Bridges(layout); len(bridges) != 1 || bridges["pay/once/1"].Proposal.Value != "once/2 result" {
-		t.Errorf("the bridges are %+v", bridges)
+	if fillers := plan.GapFillers(layout); len(fillers) != 1 || fillers["pay/once/1"].Proposal.Value != "once/2 result" {
+		t.Errorf("the bridges are %+v", fillers)
 	}
 	if !slices.Contains(plan.Disks[0].Groups, layout.Locate("pay/once/1").Group) {
 		t.Errorf("no disk holds the bridge: %+v", plan.Disks)
@@ -272,9 +272,9 @@ func TestAPlanBridgesALogWhoseLastSlotIsRetiredWithoutItsValue(t *testing.T) {
 	}
 	made, _, err := recovery.NewPlan(m.layout, []*recovery.Survey{m.survey("a"), b}, recovery.Choices{})
 	must(t, err)
-	bridges := made.Bridges(mapOf(t, made))
+	fillers := made.GapFillers(mapOf(t, made))
 	for _, slot := range []string{"pay/once/1", "x/once/1"} {
-		if got := bridges[slot]; !got.HasVote() || got.Proposal.Value != "" {
+		if got := fillers[slot]; !got.HasVote() || got.Proposal.Value != "" {
 			t.Errorf("%s gets %+v", slot, got)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/store/stopped"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -25,20 +25,20 @@ type Plan struct {
 	Choices Choices `json:"choices"`
 	// Kept has the records of the slots that were decided twice, and of which the operator has kept one decision.
 	Kept Records `json:"kept,omitempty"`
-	// LogEnds has the last record of each long log of once, and LogSizes how many all disks hold of that log. The bridges follow from them: see once.go.
+	// LogEnds has the last record of each long log of once, and LogSizes how many all disks hold of that log. The gap fillers follow from them: see once.go.
 	LogEnds  Records        `json:"log_ends,omitempty"`
 	LogSizes map[string]int `json:"log_sizes,omitempty"`
 	// Retired has the spans that any group on any disk has retired. Every group gets them, since one that has lost all its
 	// markers would let late rivals win those slots again.
 	Retired []stream.Span `json:"retired,omitempty"`
 	// Spared says which groups get only the strict part of one of those: see [Plan.findSpared].
-	Spared []books.ImposedSeal `json:"spared,omitempty"`
+	Spared []retention.ImposedSeal `json:"spared,omitempty"`
 	// Sealed has the other spans that any group has sealed, or begun to seal. Every group gets those too.
 	Sealed []stream.Span `json:"sealed,omitempty"`
 	// Unfinished says which groups have finished a seal on no disk, or only because an earlier plan imposed it.
-	Unfinished []books.ImposedSeal `json:"unfinished,omitempty"`
+	Unfinished []retention.ImposedSeal `json:"unfinished,omitempty"`
 	// Withdrawn has the seals that an earlier plan may have imposed, and that SealLater takes back.
-	Withdrawn []books.ImposedSeal `json:"withdrawn,omitempty"`
+	Withdrawn []retention.ImposedSeal `json:"withdrawn,omitempty"`
 	// Voted has the slots under those for which some disk holds a proposal. It is true of the ones that the seal had made void.
 	Voted map[string]bool `json:"voted,omitempty"`
 	// LacksSeals is set if SealLater may leave some group without a seal that the old cluster had finished.

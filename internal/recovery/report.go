@@ -10,7 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 )
 
 // Report tells an operator what a plan will do, and what may have been lost.
@@ -157,8 +157,8 @@ func (r *Report) withdrawals() (lines []string) {
 	lines = []string{"It takes back the seals that an earlier recovery may have given to these groups: " + ranges(groups)}
 	logs := map[string]bool{}
 	for _, s := range r.surveys {
-		for _, slot := range s.Bridged {
-			if slices.ContainsFunc(r.plan.Withdrawn, func(w books.ImposedSeal) bool { return w.Span.Contains(slot) }) {
+		for _, slot := range s.Filled {
+			if slices.ContainsFunc(r.plan.Withdrawn, func(w retention.ImposedSeal) bool { return w.Span.Contains(slot) }) {
 				logs[path.Dir(slot)] = true
 			}
 		}

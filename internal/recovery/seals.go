@@ -9,7 +9,7 @@ import (
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/seal"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -50,7 +50,7 @@ func reached(stage seal.Stage, group uint32, surveys []*Survey) *seal.Markers {
 }
 
 // sealsShortOf returns the plan's seals that some group has brought to a stage on no disk.
-func (p *Plan) sealsShortOf(stage seal.Stage, layout *topology.Map, surveys []*Survey) (short []books.ImposedSeal) {
+func (p *Plan) sealsShortOf(stage seal.Stage, layout *topology.Map, surveys []*Survey) (short []retention.ImposedSeal) {
 	lacking := map[stream.Span]*big.Int{}
 	for group := range uint32(len(layout.Groups)) {
 		has := reached(stage, group, surveys)
@@ -63,7 +63,7 @@ func (p *Plan) sealsShortOf(stage seal.Stage, layout *topology.Map, surveys []*S
 	}
 	for _, span := range p.Sealed {
 		if groups := lacking[span]; groups != nil {
-			short = append(short, books.ImposedSeal{Span: span, Groups: groups.Bytes()})
+			short = append(short, retention.ImposedSeal{Span: span, Groups: groups.Bytes()})
 		}
 	}
 	return short
@@ -78,7 +78,7 @@ func spansOf(layout *topology.Map, group uint32, spans []stream.Span) []stream.S
 // may also lack the step's loose marker because it is behind. So only a majority can tell that the step has missed a group. Otherwise the operator must choose.
 
 // findSpared returns, for each loose span, the groups that get it only if a survivor or an import passes it on.
-func (p *Plan) findSpared(old *topology.Map, surveys []*Survey) (spared []books.ImposedSeal, _ error) {
+func (p *Plan) findSpared(old *topology.Map, surveys []*Survey) (spared []retention.ImposedSeal, _ error) {
 	for _, span := range p.Retired {
 		if !span.IsLoose() {
 			continue
@@ -111,7 +111,7 @@ func (p *Plan) findSpared(old *topology.Map, surveys []*Survey) (spared []books.
 				groups.SetBit(&groups, int(group), 1)
 			}
 		}
-		spared = append(spared, books.ImposedSeal{Span: span, Groups: groups.Bytes()})
+		spared = append(spared, retention.ImposedSeal{Span: span, Groups: groups.Bytes()})
 	}
 	return spared, nil
 }
@@ -119,7 +119,7 @@ func (p *Plan) findSpared(old *topology.Map, surveys []*Survey) (spared []books.
 // retirementsOf returns the spans that the plan retires in a group, and the loose ones of which it retires only the strict part.
 func (p *Plan) retirementsOf(group uint32) (retired, loose []stream.Span) {
 	for _, span := range p.Retired {
-		if slices.ContainsFunc(p.Spared, func(s books.ImposedSeal) bool {
+		if slices.ContainsFunc(p.Spared, func(s retention.ImposedSeal) bool {
 			return s.Span == span && new(big.Int).SetBytes(s.Groups).Bit(int(group)) == 1
 		}) {
 			loose, span = append(loose, span), stream.Span{Span: span.Strict()}

@@ -23,8 +23,8 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
-	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/stopped"
 	"github.com/verdict-project/verdict/internal/transport/stream"
@@ -57,10 +57,10 @@ type Survey struct {
 	Sealed []stream.Span `json:"sealed,omitempty"`
 	// RecoveredTo has the clusters of which the directory shows that a recovery began them.
 	RecoveredTo []string `json:"recovered_to,omitempty"`
-	// Handovers has what it holds of those to the Owner's cluster and to RecoveredFrom: see [books.Handover.Take].
-	Handovers map[string]books.Handover `json:"handovers,omitempty"`
-	// Bridged has one slot of each log of once in which a copy has been decided.
-	Bridged []string `json:"bridged,omitempty"`
+	// Handovers has what it holds of those to the Owner's cluster and to RecoveredFrom: see [retention.Handover.Take].
+	Handovers map[string]retention.Handover `json:"handovers,omitempty"`
+	// Filled has one slot of each log of once in which a copy has been decided.
+	Filled []string `json:"bridged,omitempty"`
 	// PlainText is set if the directory knows that the cluster has run without TLS.
 	PlainText bool `json:"plain_text,omitempty"`
 
@@ -123,7 +123,7 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 	}
 	defer func() { err = errors.Join(err, dir.Close()) }()
 
-	s := &Survey{Node: name, Owner: dir.Owner, Groups: map[uint32]Holdings{}, Decisions: Records{}, Conflicts: Records{}, Handovers: map[string]books.Handover{}, logs: oncelog.LongLogs{}}
+	s := &Survey{Node: name, Owner: dir.Owner, Groups: map[uint32]Holdings{}, Decisions: Records{}, Conflicts: Records{}, Handovers: map[string]retention.Handover{}, logs: oncelog.LongLogs{}}
 	witnesses, err := dir.Witnesses()
 	if err != nil {
 		return nil, err
@@ -253,17 +253,17 @@ func (s *Survey) note(held *Holdings, entry replica.Entry) bool {
 		s.noteBooks(entry)
 	} else if entry.Record.Conflicted() {
 		s.Conflicts.merge(entry.Slot, entry.Record)
-	} else if n := len(s.Bridged); entry.Record.Decided && entry.Record.Proposal.Key == oncelog.BridgeKey && (n == 0 || path.Dir(s.Bridged[n-1]) != path.Dir(entry.Slot)) {
-		s.Bridged = append(s.Bridged, entry.Slot)
+	} else if n := len(s.Filled); entry.Record.Decided && entry.Record.Proposal.Key == oncelog.GapFillerKey && (n == 0 || path.Dir(s.Filled[n-1]) != path.Dir(entry.Slot)) {
+		s.Filled = append(s.Filled, entry.Slot)
 	}
 	return true
 }
 
 func (s *Survey) noteBooks(entry replica.Entry) {
-	if marker, shown := books.MarkerShownBy(entry); shown {
+	if marker, shown := retention.MarkerShownBy(entry); shown {
 		s.markers = s.markers.With(marker)
 	}
-	if !slices.Contains(s.RecoveredTo, s.Owner.Cluster) && books.IsInheritedReceipt(entry, s.Owner.Cluster) {
+	if !slices.Contains(s.RecoveredTo, s.Owner.Cluster) && retention.IsInheritedReceipt(entry, s.Owner.Cluster) {
 		s.RecoveredTo = append(s.RecoveredTo, s.Owner.Cluster)
 	}
 	for _, cluster := range []string{s.Owner.Cluster, s.RecoveredFrom} {

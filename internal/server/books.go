@@ -8,7 +8,7 @@ import (
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -26,8 +26,8 @@ func booksHandler(answer func(*http.Request, url.Values) (any, error)) http.Hand
 
 func writeOutcome(w http.ResponseWriter, r *http.Request, body any, err error) {
 	switch {
-	case refuseTicket(w, r, err):
-	case errors.Is(err, books.ErrMistaken), errors.Is(err, oncelog.ErrCut):
+	case refuseToken(w, r, err):
+	case errors.Is(err, retention.ErrMistaken), errors.Is(err, oncelog.ErrCut):
 		problem.BadRequest.Because("%v", err).ServeHTTP(w, r)
 	case err != nil:
 		problem.Unavailable.Because("%v", err).ServeHTTP(w, r)
@@ -37,7 +37,7 @@ func writeOutcome(w http.ResponseWriter, r *http.Request, body any, err error) {
 }
 
 func (a *api) readBooks(r *http.Request, _ url.Values) (any, error) {
-	read, err := a.node.Books().Read(r.Context())
+	read, err := a.node.Retention().Read(r.Context())
 	if err == nil {
 		read.PlainText, err = a.node.Records().RanWithoutTLS(r.Context(), topology.ControlGroup)
 	}
@@ -47,15 +47,15 @@ func (a *api) readBooks(r *http.Request, _ url.Values) (any, error) {
 const settleRoute = "POST /v1/books/settle"
 
 func (a *api) settle(r *http.Request, _ url.Values) (any, error) {
-	return struct{}{}, a.node.Books().Settle(r.Context())
+	return struct{}{}, a.node.Retention().Settle(r.Context())
 }
 
 func (a *api) estimate(r *http.Request, query url.Values) (any, error) {
 	span, err := stream.ParseOrdered(query)
 	if err != nil {
-		return nil, books.Mistaken(err)
+		return nil, retention.Mistaken(err)
 	}
-	return a.node.Books().Estimate(r.Context(), span)
+	return a.node.Retention().Estimate(r.Context(), span)
 }
 
 func (a *api) seal(r *http.Request, query url.Values) (any, error)   { return a.carry(r, query, false) }
@@ -65,18 +65,18 @@ func (a *api) carry(r *http.Request, query url.Values, retire bool) (any, error)
 	order, err := admin.ParseOrder(query, retire)
 	switch {
 	case err != nil:
-		err = books.Mistaken(err)
+		err = retention.Mistaken(err)
 	case order.Retire: // an order that deletes nothing may restore the marker of an earlier release
 		err = admin.CheckWhole(r.Context(), a.node, order.Span.Span)
 	default:
-		if err = a.node.Books().ClaimForSeal(r.Context(), order.Span); err == nil && !retire {
-			err = a.gate.gaps.BridgeAll(r.Context(), order.Span.Span)
+		if err = a.node.Retention().ClaimForSeal(r.Context(), order.Span); err == nil && !retire {
+			err = a.gate.gaps.FillAll(r.Context(), order.Span.Span)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	progress, err := a.node.Books().Carry(r.Context(), order)
+	progress, err := a.node.Retention().Carry(r.Context(), order)
 	if receipt := progress.Receipt; receipt != nil && retire {
 		a.gate.audit.Record(adminEvent("retired", r))
 	} else if receipt != nil {
@@ -88,19 +88,19 @@ func (a *api) carry(r *http.Request, query url.Values, retire bool) (any, error)
 func (a *api) setRule(r *http.Request, query url.Values) (any, error) {
 	rule, err := admin.ParseRule(query)
 	if err != nil {
-		return nil, books.Mistaken(err)
+		return nil, retention.Mistaken(err)
 	} else if !rule.Paused {
 		if err := admin.CheckWhole(r.Context(), a.node, rule.Span().Span); err != nil {
 			return nil, err
 		}
 	}
-	return a.node.Books().SetRule(r.Context(), rule)
+	return a.node.Retention().SetRule(r.Context(), rule)
 }
 
 func (a *api) unsetRule(r *http.Request, query url.Values) (any, error) {
 	if len(query) != 1 || len(query["prefix"]) != 1 {
-		return nil, books.Mistaken(errors.New("give one prefix, and nothing else"))
+		return nil, retention.Mistaken(errors.New("give one prefix, and nothing else"))
 	}
-	found, err := a.node.Books().UnsetRule(r.Context(), query.Get("prefix"))
+	found, err := a.node.Retention().UnsetRule(r.Context(), query.Get("prefix"))
 	return admin.Unset{Found: found}, err
 }

@@ -94,7 +94,7 @@ func (b *gateBurst) Submit(c *gateCall) {
 		hold = max(hold, c.who.tenant.RefusalDelay())
 	}
 	switch {
-	case hold == 0 && (c.problem != nil || c.req.Wait == 0 && (l == nil || l.work == nil) && !c.needsBridges()):
+	case hold == 0 && (c.problem != nil || c.req.Wait == 0 && (l == nil || l.work == nil) && !c.needsGapFillers()):
 		b.pass(c)
 	case l == nil:
 		time.AfterFunc(hold, c.resume)
@@ -126,8 +126,8 @@ func (c *gateCall) resume() {
 	if l != nil {
 		tenant.Sleep(l.ctx, l.hold)
 	}
-	if c.needsBridges() {
-		c.awaitBridges()
+	if c.needsGapFillers() {
+		c.awaitGapFillers()
 	}
 	if c.checkAgain(); !waits && (l == nil || l.work == nil) {
 		b := g.beginBurst()

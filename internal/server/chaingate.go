@@ -12,8 +12,8 @@ import (
 	"github.com/verdict-project/verdict/internal/core/chain"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/node/books"
 	"github.com/verdict-project/verdict/internal/node/chains"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -193,7 +193,7 @@ func (c *chainCall) trim(ctx context.Context) *problem.Problem {
 		return nil
 	}
 	g.audit.Record(adminEvent("command", &x.request), "from", x.from.address)
-	progress, err := g.node.Books().Carry(ctx, books.Order{Span: stream.Span{Span: span}, Retire: true})
+	progress, err := g.node.Retention().Carry(ctx, retention.Order{Span: stream.Span{Span: span}, Retire: true})
 	if err != nil {
 		return problem.Unavailable.Because("%v; the trim may still be carried out, so ask again", err)
 	} else if progress.Receipt == nil {

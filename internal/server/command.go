@@ -13,7 +13,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/verdict-project/verdict/internal/admin"
-	"github.com/verdict-project/verdict/internal/node/ticket"
+	"github.com/verdict-project/verdict/internal/node/cmdtoken"
 	"github.com/verdict-project/verdict/internal/server/audit"
 	"github.com/verdict-project/verdict/internal/server/edge"
 	"github.com/verdict-project/verdict/internal/server/problem"
@@ -39,7 +39,7 @@ func inQuery(names ...string) arguments { return arguments{query: names} }
 func (a *api) serveCommand(to route, w http.ResponseWriter, r *http.Request) {
 	x := exchangeOf(r.Context())
 	x.allowMoreTime(edge.IdleTimeout) // an import or a copy may take long
-	if r = a.withTicket(w, r); r == nil {
+	if r = a.withToken(w, r); r == nil {
 		return
 	}
 	a.auditCommand(r)
@@ -109,7 +109,7 @@ func (takes arguments) checkQuery(raw string) *problem.Problem {
 func (a *api) auditCommand(r *http.Request) {
 	switch query := r.URL.Query(); {
 	case slices.Contains([]string{membersRoute, drainRoute, undrainRoute, lostRoute, restoreRoute}, r.Pattern): // which record what they have read from the body
-	case strings.HasPrefix(r.Pattern, "POST /v1/books/") && ticket.Unstamped(r.Context()): // it only fetches a ticket
+	case strings.HasPrefix(r.Pattern, "POST /v1/books/") && cmdtoken.Unstamped(r.Context()): // it only fetches a token
 	case r.Method == http.MethodPost && r.Pattern != settleRoute:
 		a.gate.audit.Record(adminEvent("command", r), "from", r.RemoteAddr)
 	default: // all the pages of an export are one event

@@ -22,9 +22,9 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/cmdtoken"
 	"github.com/verdict-project/verdict/internal/node/host"
-	"github.com/verdict-project/verdict/internal/node/ticket"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -94,12 +94,12 @@ func (a *api) serveMembers(w http.ResponseWriter, r *http.Request) {
 	change, err := readMemberChange(w, r)
 	proposing := a.auditChange(r, change)
 	if err != nil {
-		proposing() // no request with a ticket will follow, so the attempt is recorded now
+		proposing() // no request with a token will follow, so the attempt is recorded now
 		problem.BadChange.Because("%v", err).ServeHTTP(w, r)
 		return
 	}
 	switch progress, err := a.node.Members().Change(r.Context(), change, proposing); {
-	case refuseTicket(w, r, err):
+	case refuseToken(w, r, err):
 	case errors.Is(err, topology.ErrMistaken):
 		problem.BadChange.Because("%v", err).ServeHTTP(w, r)
 	case err != nil:
@@ -115,7 +115,7 @@ func (a *api) serveMembers(w http.ResponseWriter, r *http.Request) {
 func (a *api) auditChange(r *http.Request, change topology.Change) (proposing func()) {
 	e := adminEvent("command", r)
 	record := sync.OnceFunc(func() { a.gate.audit.Record(e, append(change.LogFields(), "from", r.RemoteAddr)...) })
-	if asked := fmt.Sprintf("%q", append(change.LogFields(), e.Identity)); change.Await == nil && (change.DryRun || !ticket.Unstamped(r.Context())) && a.latestChange.Swap(asked) != asked {
+	if asked := fmt.Sprintf("%q", append(change.LogFields(), e.Identity)); change.Await == nil && (change.DryRun || !cmdtoken.Unstamped(r.Context())) && a.latestChange.Swap(asked) != asked {
 		record()
 	}
 	return record
@@ -186,10 +186,10 @@ func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
 	}
 	query := r.URL.Query()
 	prefix := query.Get("prefix")
-	var read books.Contents
+	var read retention.Contents
 	if group == 0 && query.Get("after") == "" {
 		var err error
-		if read, err = a.node.Books().ReadForExport(r.Context(), prefix); err == nil && read.Unheard != nil && query.Get("gaps") != "true" {
+		if read, err = a.node.Retention().ReadForExport(r.Context(), prefix); err == nil && read.Unheard != nil && query.Get("gaps") != "true" {
 			err = fmt.Errorf("group %d has no majority that has confirmed its seals: export again once it runs, or give --skip-stopped", read.Unheard[0])
 		}
 		if err != nil {
@@ -209,10 +209,10 @@ func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
 	page.Retired, page.HalfRetired = stream.SpansOf(found.Retired), found.HalfRetired
 	page.Notes, page.Unheard = admin.Books(read).Notes(prefix, read.Steps...), read.Unheard
 	retired := slices.Concat(page.Retired, page.HalfRetired)
-	if err := books.CheckCut(prefix, read.Seals(), retired); err != nil {
+	if err := retention.CheckCut(prefix, read.Seals(), retired); err != nil {
 		problem.BadRequest.Because("%v", err).ServeHTTP(w, r)
 		return
-	} else if err := books.CheckCut(prefix, append(read.Seals(), read.Steps...), retired); err != nil {
+	} else if err := retention.CheckCut(prefix, append(read.Seals(), read.Steps...), retired); err != nil {
 		problem.Unavailable.Because("%v", err).ServeHTTP(w, r) // the step may be about to retire them
 		return
 	}
@@ -279,7 +279,7 @@ func (a *api) serveImport(w http.ResponseWriter, r *http.Request) {
 		}
 		bySlot[d.Slot] = append(bySlot[d.Slot], i)
 	}
-	if err := a.node.Books().Claim(ctx, maps.Keys(bySlot)); err != nil {
+	if err := a.node.Retention().Claim(ctx, maps.Keys(bySlot)); err != nil {
 		problem.Unavailable.Because("%v", err).ServeHTTP(w, r)
 		return
 	} else if p := a.checkImportedChains(ctx, decisions); p != nil {

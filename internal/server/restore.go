@@ -4,7 +4,7 @@ import (
 	"net/http"
 
 	"github.com/verdict-project/verdict/internal/admin"
-	"github.com/verdict-project/verdict/internal/node/ticket"
+	"github.com/verdict-project/verdict/internal/node/cmdtoken"
 	"github.com/verdict-project/verdict/internal/server/problem"
 )
 
@@ -14,7 +14,7 @@ var errClosed = problem.Unavailable.Because("this cluster is being restored from
 var (
 	errUnnamed = problem.Unavailable.Because("this cluster was recovered under a new id, and may lack decisions. " +
 		"Until an operator runs 'verdict open', it answers only callers that name it, by their credential or the header Verdict-Cluster")
-	errBridging = problem.Unavailable.Because(admin.StillBridging)
+	errFillingGaps = problem.Unavailable.Because(admin.StillFilling)
 )
 
 // closed returns the problem of a restored or recovered cluster that cannot yet answer a caller, or nil.
@@ -29,15 +29,15 @@ func (g *gate) closed(from *credentials) *problem.Problem {
 	return nil
 }
 
-// needsBridges reports whether the call is a read that could find a gap in a log of once.
-func (c *gateCall) needsBridges() bool {
+// needsGapFillers reports whether the call is a read that could find a gap in a log of once.
+func (c *gateCall) needsGapFillers() bool {
 	return c.problem == nil && !c.req.Propose && !c.gate.gaps.MayRead(c.req.Slot)
 }
 
-// awaitBridges refuses the call if they take long. It needs a goroutine of its own.
-func (c *gateCall) awaitBridges() {
+// awaitGapFillers refuses the call if they take long. It needs a goroutine of its own.
+func (c *gateCall) awaitGapFillers() {
 	if !c.gate.gaps.MayReadSoon(c.req.Slot) {
-		c.problem = errBridging
+		c.problem = errFillingGaps
 	}
 }
 
@@ -45,7 +45,7 @@ const restoreRoute = "POST /v1/restore"
 
 func (a *api) serveRestore(w http.ResponseWriter, r *http.Request) {
 	state, err := admin.ReadRestore(r)
-	if !ticket.Unstamped(r.Context()) {
+	if !cmdtoken.Unstamped(r.Context()) {
 		a.gate.audit.Record(adminEvent("command", r), "stage", state.Stage, "from", r.RemoteAddr)
 	}
 	if err == nil {

@@ -31,7 +31,7 @@ func TestAClosedClusterAnswersNoClientInAnyProtocol(t *testing.T) {
 	a.get("/v1/export?group=0").has("verdict open")
 	early := a.askInHTTP1("POST", "/v1/restore", `{"stage": "opened"}`).Header.Get("Verdict-Ticket")
 	advance(`{"stage": "whole", "source": "old"}`)
-	// An opening that began while the restore was loading may have bridged no log.
+	// An opening that began while the restore was loading may have filled no log.
 	a.askInHTTP1("POST", "/v1/restore", `{"stage": "opened"}`, "Verdict-Ticket: "+early).isProblem(http.StatusConflict, "outdated-order")
 
 	for _, ask := range []asker{a.askInHTTP1, a.askInHTTP2} {

@@ -13,7 +13,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/store/codec"
 )
@@ -39,7 +39,7 @@ func (a *api) serveTablePiece(w http.ResponseWriter, r *http.Request) {
 }
 
 func (a *api) serveLoaded(w http.ResponseWriter, r *http.Request) {
-	loaded, err := a.node.Books().Loaded(r.Context(), r.URL.Query().Get("tables"))
+	loaded, err := a.node.Retention().Loaded(r.Context(), r.URL.Query().Get("tables"))
 	writeOutcome(w, r, loaded, err)
 }
 
@@ -50,7 +50,7 @@ func (a *api) serveLoad(w http.ResponseWriter, r *http.Request) {
 	}
 	decisions := make([]byte, r.ContentLength)
 	_, _ = io.ReadFull(r.Body, decisions) // which is in memory
-	var reached books.Loaded
+	var reached retention.Loaded
 	if progress := r.URL.Query().Get("progress"); progress != "" && (json.Unmarshal([]byte(progress), &reached) != nil || reached.Group != group) {
 		problem.BadRequest.Because("the progress cannot be read, or is of another group; nothing was loaded").ServeHTTP(w, r)
 		return
@@ -71,7 +71,7 @@ func (a *api) serveLoad(w http.ResponseWriter, r *http.Request) {
 		result.Conflicts, err = a.load(r.Context(), layout, group, decisions)
 	}
 	if err == nil && len(result.Conflicts) == 0 && reached.Tables != "" {
-		err = a.node.Books().NoteLoaded(r.Context(), reached)
+		err = a.node.Retention().NoteLoaded(r.Context(), reached)
 	}
 	if err != nil {
 		problem.Unavailable.Because("%v; it is safe to send the same decisions again", err).ServeHTTP(w, r)

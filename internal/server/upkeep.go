@@ -5,7 +5,7 @@ import (
 	"net/http"
 
 	"github.com/verdict-project/verdict/internal/admin"
-	"github.com/verdict-project/verdict/internal/node/ticket"
+	"github.com/verdict-project/verdict/internal/node/cmdtoken"
 	"github.com/verdict-project/verdict/internal/server/problem"
 )
 
@@ -21,12 +21,12 @@ func (a *api) serveUpkeep(command admin.Upkeep) http.HandlerFunc {
 		if decoder.Decode(&request) != nil {
 			request = admin.UpkeepRequest{} // of which Run says what to send instead
 		}
-		if refuseTicket(w, r, ticket.Check(r.Context())) {
+		if refuseToken(w, r, cmdtoken.Check(r.Context())) {
 			return
 		}
 		a.gate.audit.Record(adminEvent("command", r), "nodes", request.Nodes, "force", request.Force, "from", r.RemoteAddr)
 		result, err := command.Run(r.Context(), a.node, request)
-		if refuseTicket(w, r, err) {
+		if refuseToken(w, r, err) {
 			return
 		} else if err != nil {
 			problem.BadRequest.Because("%v", err).ServeHTTP(w, r)

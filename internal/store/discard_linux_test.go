@@ -56,7 +56,7 @@ const (
 // fullMachine has four groups in one table, and no room to write even one of them again.
 func fullMachine(t *testing.T) (*machine, *tightDisk) {
 	m := newMachine(t, t.TempDir())
-	if m.stop(); !store.KeepsTripwires(m.base) {
+	if m.stop(); !store.KeepsTruncationMarks(m.base) {
 		t.Skip("this file system may not free a part of a file")
 	}
 	disk := &tightDisk{dir: m.opts.Dir}

@@ -83,8 +83,8 @@ func (s *Store) CloseWithoutAWrite() error {
 	return s.Close()
 }
 
-// KeepsTripwires reports whether a directory is on ext4 or XFS.
-func KeepsTripwires(dir string) bool {
+// KeepsTruncationMarks reports whether a directory is on ext4 or XFS.
+func KeepsTruncationMarks(dir string) bool {
 	var system unix.Statfs_t
 	return unix.Statfs(dir, &system) == nil && (system.Type == unix.EXT4_SUPER_MAGIC || system.Type == unix.XFS_SUPER_MAGIC)
 }

@@ -28,7 +28,7 @@ func onHoles(t *testing.T, test func(*machine)) {
 	if !evidence.KeepsHoles(t.TempDir()) {
 		t.Skip("the file system of the temporary directory may fill a hole by itself")
 	}
-	onTripwires(t, test)
+	onTruncationMarks(t, test)
 }
 
 func TestLogsThatAreRestoredWithoutATruncationAreACopy(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/store/fallback"
 	"github.com/verdict-project/verdict/internal/store/pinned"
-	"github.com/verdict-project/verdict/internal/store/refuge"
 	"github.com/verdict-project/verdict/internal/store/wal"
 )
 
@@ -78,7 +78,7 @@ func (s *Store) notePlace() error {
 		s.displace("it has moved")
 		return s.Displaced()
 	}
-	refuge.Guard(p.dir, func() bool { return errors.Is(s.Displaced(), ErrDisplaced) || s.hasLostALog() })
+	fallback.Guard(p.dir, func() bool { return errors.Is(s.Displaced(), ErrDisplaced) || s.hasLostALog() })
 	return failstop.ExplainUnreadable(err)
 }
 
@@ -91,7 +91,7 @@ func (p *place) release() {
 	if p.dir == nil {
 		return
 	}
-	refuge.Release(p.dir)
+	fallback.Release(p.dir)
 	for _, log := range p.logs {
 		_ = log.Close() // it was only read, and may be nil
 	}

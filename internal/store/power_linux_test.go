@@ -74,7 +74,7 @@ func touch(path string) error {
 func TestALossOfPowerAfterAnErasureHasLaidATripwireLeavesNoCopy(t *testing.T) {
 	for name, recorded := range map[string]bool{"before it is recorded": false, "just after": true} {
 		t.Run(name, func(t *testing.T) {
-			onTripwires(t, func(m *machine) {
+			onTruncationMarks(t, func(m *machine) {
 				var long atomic.Value
 				var syncs atomic.Int32
 				m.reopenWith(func(op errorfs.Op) error {
@@ -103,7 +103,7 @@ func TestALossOfPowerAfterAnErasureHasLaidATripwireLeavesNoCopy(t *testing.T) {
 func TestAnEarlierTripwireThatComesBackNeitherMakesNorHidesACopy(t *testing.T) {
 	for restore, want := range map[string]replica.Standing{"true": replica.Unknown, copyLogs: replica.Behind} {
 		t.Run(restore, func(t *testing.T) {
-			onTripwires(t, func(m *machine) {
+			onTruncationMarks(t, func(m *machine) {
 				m.losePowerAfterABackup()
 				m.sh(restore)
 				// A replay sets no time. fallocate may set the two a tick apart, like a restore, and touch makes them equal again.

@@ -7,7 +7,7 @@ import (
 	"io"
 
 	"github.com/verdict-project/verdict/internal/store/datadir"
-	"github.com/verdict-project/verdict/internal/store/refuge"
+	"github.com/verdict-project/verdict/internal/store/fallback"
 )
 
 // Nothing can be written into a deleted directory, nor through a blown fuse. But the manifest, the logs and the tables are
@@ -26,8 +26,8 @@ func (s *Store) rebuild() error {
 	if s.log != nil {
 		_ = s.log.Close() // which writes nothing, and lets the copy free that room
 	}
-	refuge.AwaitRoom(s.place.dir, datadir.LogReserveBytes, 0, s.dir.Log)
-	to, lock, err := refuge.Claim(&data, s.dir.opts.StateDirs, s.place.dir)
+	fallback.AwaitRoom(s.place.dir, datadir.LogReserveBytes, 0, s.dir.Log)
+	to, lock, err := fallback.Claim(&data, s.dir.opts.StateDirs, s.place.dir)
 	if err != nil {
 		return err
 	}
@@ -37,12 +37,12 @@ func (s *Store) rebuild() error {
 		return err
 	}
 	saved := newStore(&Directory{to, s.dir.opts}, to.Damaged(found.LastDamaged+1))
-	err = refuge.Copy(s.place.dir, s.place.logs[:], fmt.Sprintf(datadir.LineageNote, s.position.Lineage), saved.fuse, saved.path, s.dir.Log)
+	err = fallback.Copy(s.place.dir, s.place.logs[:], fmt.Sprintf(datadir.LineageNote, s.position.Lineage), saved.fuse, saved.path, s.dir.Log)
 	if err == nil && to == &data && s.pathHasAnotherStore() {
 		err = errors.New("another store has been put in its place")
 	}
 	if err == nil {
-		refuge.AwaitRoom(s.place.dir, datadir.OpenReserveBytes, 0, s.dir.Log)
+		fallback.AwaitRoom(s.place.dir, datadir.OpenReserveBytes, 0, s.dir.Log)
 		err = saved.succeed(s)
 	}
 	if err = cmp.Or(err, saved.Close()); err == nil && found.Live {
@@ -55,7 +55,7 @@ func (s *Store) rebuild() error {
 		return fmt.Errorf("%w; what could be saved is in %s, for 'verdict recover' if the node cannot catch up", err, saved.path)
 	}
 	s.dir.Log.Warn("saved the deleted store; to empty a node, stop it first", "to", to.Live())
-	if waits := refuge.CheckNoneWaits(&data, s.dir.opts.StateDirs); waits != nil {
+	if waits := fallback.CheckNoneWaits(&data, s.dir.opts.StateDirs); waits != nil {
 		s.dir.Log.Error(waits.Error())
 	}
 	return nil

@@ -6,7 +6,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/failstop"
-	"github.com/verdict-project/verdict/internal/store/refuge"
+	"github.com/verdict-project/verdict/internal/store/fallback"
 	"github.com/verdict-project/verdict/internal/store/wal"
 )
 
@@ -30,7 +30,7 @@ func (s *Store) save() {
 // It is for Close, when there are no commits. If it fails, the next start finds the files damaged or behind.
 func (s *Store) rescue() error {
 	if !s.place.dir.HasMoved() {
-		refuge.AwaitRoom(s.place.dir, datadir.OpenReserveBytes, 0, s.dir.Log)
+		fallback.AwaitRoom(s.place.dir, datadir.OpenReserveBytes, 0, s.dir.Log)
 		s.fuse.WaitForRoom(nil)
 	}
 	if s.hasForeignFiles() {
@@ -82,5 +82,5 @@ func (s *Store) rescueAside() error {
 }
 
 func (s *Store) copyDeletedTables(to string) error {
-	return refuge.CopyHeld(s.place.dir, s.missingTables(), s.fuse, to, s.dir.Log)
+	return fallback.CopyHeld(s.place.dir, s.missingTables(), s.fuse, to, s.dir.Log)
 }

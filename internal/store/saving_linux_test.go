@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/store"
-	"github.com/verdict-project/verdict/internal/store/refuge"
+	"github.com/verdict-project/verdict/internal/store/fallback"
 )
 
 func TestAStopWaitsForADeletedStore(t *testing.T) {
@@ -23,7 +23,7 @@ func TestAStopWaitsForADeletedStore(t *testing.T) {
 			m, stopped := busyMachine(t), make(chan struct{})
 			m.sh(script)
 			time.AfterFunc(5*time.Second, func() { close(stopped) })
-			if !refuge.AwaitStop(stopped, 100*time.Millisecond) { // which is before the store looks
+			if !fallback.AwaitStop(stopped, 100*time.Millisecond) { // which is before the store looks
 				t.Errorf("a stop gives up after %s", script)
 			}
 			m.stop()

@@ -46,7 +46,7 @@ func TestLogsThatAreTouchedAreNoCopyUnlessPowerWasLost(t *testing.T) {
 		m.stop()
 		m.sh(script)
 		m.rebooted().open().expectEvidence(0, replica.Unknown)
-		if m.join(0); store.KeepsTripwires(m.base) {
+		if m.join(0); store.KeepsTruncationMarks(m.base) {
 			must(t, m.CloseWithoutAWrite())
 			m.sh(script)
 			m.open().expectEvidence(0, replica.Current)

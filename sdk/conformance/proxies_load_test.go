@@ -82,7 +82,7 @@ func catchesUp(t *testing.T, file, fault, cure string) {
 
 func TestAConnectionThatEveryNodeRefusesDoesNotShutOthersOutOfNginx(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 3})
-	// However long the nodes take to return, one that was shunned would still be.
+	// However long the nodes take to return, one that was avoided would still be.
 	address, _ := c.startProxy(t, "nginx.conf", "max_fails=0", "max_fails=0 fail_timeout=1h")
 	dial := func() error {
 		conn, err := tls.DialWithDialer(&net.Dialer{Timeout: patience}, "tcp", address, c.Client.TLS.Clone())

@@ -1,4 +1,4 @@
-// Package oncelog says where the gaps in a log of once need bridges.
+// Package oncelog says where the gaps in a log of once need gap fillers.
 //
 // Package once keeps a log in the slots NAME/once/0, NAME/once/1 and so on, and takes onceLookahead undecided slots in
 // a row for its end (docs/once.md). An export is no snapshot, so it may lack more than that, and hold a later record.
@@ -23,8 +23,8 @@ import (
 
 const onceLookahead = once.Lookahead
 
-// BridgeKey is the key of every copy. With a colon in its key, a line states that it has no owner, which every cluster accepts.
-const BridgeKey = "import:gap"
+// GapFillerKey is the key of every copy. With a colon in its key, a line states that it has no owner, which every cluster accepts.
+const GapFillerKey = "import:gap"
 
 // Slot matches the slots of a log after the first, and gives their prefix and number.
 var Slot = regexp.MustCompile(`^(.+/once/)([1-9][0-9]{1,5})$`)
@@ -91,24 +91,24 @@ var (
 	onceHeading = regexp.MustCompile(`^.{0,128}\n?`) // the first line of any valid record
 )
 
-// bridges returns how many slots are offered a copy. The lowest may hold a real record that was not counted.
-func (last lastRecord) bridges() int {
+// fillers returns how many slots are offered a copy. The lowest may hold a real record that was not counted.
+func (last lastRecord) fillers() int {
 	if onceOutcome.MatchString(last.Proposal.Value) {
 		return min(last.number/onceLookahead, last.count+2)
 	}
 	return last.number / onceLookahead
 }
 
-// Bridges yields the slots that are offered a copy. The copy of a conflict or a retired slot is empty, and makes the name invalid.
-func (logs LongLogs) Bridges() iter.Seq2[string, paxos.Proposal] {
+// GapFillers yields the slots that are offered a copy. The copy of a conflict or a retired slot is empty, and makes the name invalid.
+func (logs LongLogs) GapFillers() iter.Seq2[string, paxos.Proposal] {
 	return func(yield func(string, paxos.Proposal) bool) {
 		for prefix, last := range logs {
-			bridge := paxos.Proposal{Key: BridgeKey, Value: last.Proposal.Value}
-			if !onceOutcome.MatchString(bridge.Value) {
-				bridge.Value = onceHeading.FindString(bridge.Value)
+			filler := paxos.Proposal{Key: GapFillerKey, Value: last.Proposal.Value}
+			if !onceOutcome.MatchString(filler.Value) {
+				filler.Value = onceHeading.FindString(filler.Value)
 			}
-			for i := range last.bridges() {
-				if !yield(prefix+strconv.Itoa(last.number%onceLookahead+i*onceLookahead), bridge) {
+			for i := range last.fillers() {
+				if !yield(prefix+strconv.Itoa(last.number%onceLookahead+i*onceLookahead), filler) {
 					return
 				}
 			}
@@ -119,7 +119,7 @@ func (logs LongLogs) Bridges() iter.Seq2[string, paxos.Proposal] {
 // NoteRetired must follow the last record. A log may end in a slot that was retired without the earlier ones, and of which only
 // the marker is left. That slot, or one before it, is the marker's prefix: a span with a shorter one holds a slot that every client reads.
 // A marker alone shows no log, since a name such as fee/once/2025 may have nothing to do with once. So the ends of
-// which logs has no record are returned apart, with a count of 0. They are to be bridged only if the cluster [HasBegun] their logs.
+// which logs has no record are returned apart, with a count of 0. They are to be filled only if the cluster [HasBegun] their logs.
 func (logs LongLogs) NoteRetired(spans []stream.Span) (doubtful LongLogs) {
 	doubtful = LongLogs{}
 	for _, span := range spans {
@@ -150,10 +150,10 @@ func HasBegun(log string, held Held) (bool, error) {
 	return false, nil
 }
 
-// KeepUnbridged takes how many offers to each log have lost. It keeps the logs that need more, and doubles their offers.
-func (logs LongLogs) KeepUnbridged(lost map[string]int) {
+// KeepUnfilled takes how many offers to each log have lost. It keeps the logs that need more, and doubles their offers.
+func (logs LongLogs) KeepUnfilled(lost map[string]int) {
 	for prefix, last := range logs {
-		if offered := last.bridges(); lost[prefix] < offered || offered == last.number/onceLookahead {
+		if offered := last.fillers(); lost[prefix] < offered || offered == last.number/onceLookahead {
 			delete(logs, prefix)
 		} else {
 			last.count = 2 * offered

@@ -14,8 +14,8 @@ import (
 	"github.com/verdict-project/verdict/internal/core/seal"
 )
 
-// A long log is retired whole or not at all. A result could otherwise live on in a bridge, and a restore that kept
-// only the marker of a log's end could not tell that the action has run. A short log has no bridges, and every
+// A long log is retired whole or not at all. A result could otherwise live on in a gap filler, and a restore that kept
+// only the marker of a log's end could not tell that the action has run. A short log has no gap fillers, and every
 // client reads all its slots, so it meets the marker of any of them.
 
 const separator = "/once/"
@@ -36,16 +36,16 @@ func CheckWhole(span seal.Span, held Held) error {
 	look := func(slot string, isFar bool) {
 		looking.Go(func() error {
 			found, err := held(slot)
-			if slices.ContainsFunc(found, func(p paxos.Proposal) bool { return isFar && IsRecord(p) || p.Key == BridgeKey }) {
+			if slices.ContainsFunc(found, func(p paxos.Proposal) bool { return isFar && IsRecord(p) || p.Key == GapFillerKey }) {
 				return fmt.Errorf("to retire %v would cut the records that once keeps under %q, so that %w", span, log, ErrCut)
 			}
 			return err
 		})
 	}
-	for n := range 2 * onceLookahead { // a long log has a record in the second half of these, or a bridge
+	for n := range 2 * onceLookahead { // a long log has a record in the second half of these, or a gap filler
 		look(log+strconv.Itoa(n), n >= onceLookahead)
 	}
-	if n, _ := strconv.Atoi(strings.TrimPrefix(span.Prefix, log)); n >= 2*onceLookahead { // the bridges may be yet to come
+	if n, _ := strconv.Atoi(strings.TrimPrefix(span.Prefix, log)); n >= 2*onceLookahead { // the gap fillers may be yet to come
 		look(span.Prefix, true)
 	}
 	return looking.Wait()

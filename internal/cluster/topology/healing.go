@@ -55,7 +55,7 @@ func (h *HealAfter) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Findings are what a steward has found of the nodes, by id.
+// Findings are what a coordinator has found of the nodes, by id.
 type Findings struct {
 	Down    map[uint32]bool // now
 	Full    map[uint32]bool // those of Down that answer, and whose disks have no room

@@ -13,9 +13,9 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 )
 
-// steward makes one of a steward's steps, in a world where a replica gets on only if it finds a majority to copy.
+// coordinator makes one of a coordinator's steps, in a world where a replica gets on only if it finds a majority to copy.
 // It returns m if there is nothing to decide.
-func steward(t *testing.T, m *topology.Map, down map[uint32]bool) *topology.Map {
+func coordinator(t *testing.T, m *topology.Map, down map[uint32]bool) *topology.Map {
 	t.Helper()
 	return planned(t, m, dueSteps(m, down), down)
 }
@@ -52,7 +52,7 @@ func dueSteps(m *topology.Map, down map[uint32]bool) (d topology.Decision) {
 	return d
 }
 
-// expectRestIfHampered is standStill for a steward whose plan is not the one that Unblock expects: it finds the nodes with even ids full
+// expectRestIfHampered is standStill for a coordinator whose plan is not the one that Unblock expects: it finds the nodes with even ids full
 // rather than silent, and its pace lets each node copy one seat at a time for those that are away.
 func expectRestIfHampered(t *testing.T, m *topology.Map, down map[uint32]bool) {
 	t.Helper()
@@ -98,13 +98,13 @@ func planned(t *testing.T, m *topology.Map, d topology.Decision, down map[uint32
 func standStill(t *testing.T, m *topology.Map, down map[uint32]bool) *topology.Map {
 	t.Helper()
 	for range 60 {
-		next := steward(t, m, down)
+		next := coordinator(t, m, down)
 		if next == m {
 			return m
 		}
 		m = next
 	}
-	t.Fatalf("with %v down, the map changes for ever:\n%s\n%s", down, m.Marshal(), steward(t, m, down).Marshal())
+	t.Fatalf("with %v down, the map changes for ever:\n%s\n%s", down, m.Marshal(), coordinator(t, m, down).Marshal())
 	return nil
 }
 
@@ -157,7 +157,7 @@ func TestEveryPlanEndsAndEveryMapComesToRest(t *testing.T) {
 					expectRestIfHampered(t, m, down)
 					m = standStill(t, m, down)
 				default:
-					m = steward(t, m, down)
+					m = coordinator(t, m, down)
 				}
 			}
 			expectRestIfHampered(t, m, down)

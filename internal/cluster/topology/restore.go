@@ -30,7 +30,7 @@ const (
 // whose decisions this one may lack until an import.
 type RecoveryStage string
 
-// A recovered cluster begins at one of the first two. RecoveryWithGaps also has logs of once that may need bridges.
+// A recovered cluster begins at one of the first two. RecoveryWithGaps also has logs of once that may need gap fillers.
 const (
 	RecoveryClosed   RecoveryStage = "closed"
 	RecoveryWithGaps RecoveryStage = "closed with gaps"
@@ -184,5 +184,5 @@ func (r Restore) appendLine(b []byte) []byte {
 	return fmt.Appendf(b, "restore: {%s}\n", strings.Join(fields, ", "))
 }
 
-// BridgesAtOpening reports whether the cluster is closed, and bridges the gaps in logs of once by itself. Nodes of release 0.2.0 do not.
-func (m *Map) BridgesAtOpening() bool { return m.Restore.Closed() && m.Level >= StrictLevel }
+// FillsGapsAtOpening reports whether the cluster is closed, and fills the gaps in logs of once by itself. Nodes of release 0.2.0 do not.
+func (m *Map) FillsGapsAtOpening() bool { return m.Restore.Closed() && m.Level >= StrictLevel }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
-	"github.com/verdict-project/verdict/internal/node/ticket"
+	"github.com/verdict-project/verdict/internal/node/cmdtoken"
 )
 
 // Decider proposes a value for a slot or, given nil, reads the slot. It returns the decided value, or nil if there is none.
@@ -37,16 +37,16 @@ func (k *Keeper) Propose(ctx context.Context, layout *topology.Map, d topology.D
 	return err
 }
 
-// Review is [ticket.Review] for an order that is to follow a map.
+// Review is [cmdtoken.Review] for an order that is to follow a map.
 func (k *Keeper) Review(ctx context.Context, layout *topology.Map, rivals []string) (taken bool, _ error) {
-	takenIn, err := ticket.Review(ctx, uint64(layout.Version), rivals, func(version uint64) (ticket.Entry, error) {
+	takenIn, err := cmdtoken.Review(ctx, uint64(layout.Version), rivals, func(version uint64) (cmdtoken.Entry, error) {
 		value, err := k.decide(ctx, fmt.Sprint(topology.DecisionPrefix, version), nil)
 		if value == nil { // without an error, that version was decided whole
-			return ticket.Entry{}, err
+			return cmdtoken.Entry{}, err
 		}
 		d, err := topology.ParseDecision(value)
 		onlySteps := len(value) == len(topology.Decision{Steps: d.Steps}.Marshal())
-		return ticket.Entry{Order: d.Order, Subjects: d.Subjects, Routine: onlySteps}, err
+		return cmdtoken.Entry{Order: d.Order, Subjects: d.Subjects, Routine: onlySteps}, err
 	})
 	return takenIn > 0, err
 }

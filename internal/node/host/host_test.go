@@ -19,7 +19,7 @@ import (
 type fakeLinks struct {
 	silent         bool // a suspect is so late that a majority of them cuts the replica off
 	up, suspects   func(uint32) bool
-	faltering      uint32
+	lossy          uint32
 	brokeWithin    func(uint32, time.Duration) bool
 	roundTrip      func(uint32) time.Duration
 	longestTimeout func() time.Duration
@@ -34,7 +34,7 @@ func (f *fakeLinks) LongestTimeout() time.Duration                   { return f.
 func (f *fakeLinks) Queueing() time.Duration                         { return f.queueing }
 func (f *fakeLinks) ReadsRuns(uint32) bool                           { return false }
 func (f *fakeLinks) Load(uint32) peer.Load                           { return peer.Load{} }
-func (f *fakeLinks) Falters(id uint32) bool                          { return id != 0 && id == f.faltering }
+func (f *fakeLinks) IsLossy(id uint32) bool                          { return id != 0 && id == f.lossy }
 func (f *fakeLinks) BulkReceived(uint32) int64                       { return 0 }
 func (f *fakeLinks) Underway(uint32, time.Time, time.Duration) bool  { return false }
 

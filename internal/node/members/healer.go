@@ -10,11 +10,11 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
-// Healing. A steward marks a node as away once it has been down for the map's HealAfter, and the planner then moves the node's
+// Healing. A coordinator marks a node as away once it has been down for the map's HealAfter, and the planner then moves the node's
 // seats by the usual steps. So healing can do nothing that `verdict node remove` could not: it never vouches or recovers, and to be
 // wrong about a node costs only copying. The node stays a member, and gets a share again when it is back.
 //
-// Every steward keeps clocks of its own, in memory. One that has just started waits the whole time again.
+// Every coordinator keeps clocks of its own, in memory. One that has just started waits the whole time again.
 
 const (
 	// A drained node may stay down for maintenancePatience, or for maintenanceFactor times HealAfter if that is longer.
@@ -24,11 +24,11 @@ const (
 	mostProbation = 30 * time.Second
 	// lastingAfter tells a node that is down from one that is restarting.
 	lastingAfter = 5 * time.Second
-	// longestRound is the most that one round adds to a clock. A steward that was frozen has seen nothing meanwhile.
+	// longestRound is the most that one round adds to a clock. A coordinator that was frozen has seen nothing meanwhile.
 	longestRound = 3 * watchEvery
 )
 
-// healer is what a steward remembers of the nodes that it was told of.
+// healer is what a coordinator remembers of the nodes that it was told of.
 type healer struct {
 	wake chan struct{}
 
@@ -116,10 +116,10 @@ func (c *Changer) watch(ctx context.Context) {
 		case <-ticker.C:
 			c.notify(false)
 		case <-c.healer.wake:
-			time.Sleep(stewardPoll) // for the other nodes of the same drain, so that one version records them all
+			time.Sleep(coordinatorPoll) // for the other nodes of the same drain, so that one version records them all
 		}
 		layout := c.maps.Map()
-		if !c.isSteward(layout) {
+		if !c.isCoordinator(layout) {
 			c.healer.clocks = nil
 			c.publish(Healing{})
 			continue
@@ -129,7 +129,7 @@ func (c *Changer) watch(ctx context.Context) {
 		}
 		c.healer.note(false, append(c.newlyLost(layout), c.healer.sparesToCheck(layout)...))
 		c.heal(ctx, layout, unhealed)
-		if !c.isFirstSteward(layout) {
+		if !c.isFirstCoordinator(layout) {
 			continue
 		}
 		if steps := batches.next(layout, time.Now()); steps != nil {
@@ -138,7 +138,7 @@ func (c *Changer) watch(ctx context.Context) {
 	}
 }
 
-// round is what a steward finds in one look at the nodes.
+// round is what a coordinator finds in one look at the nodes.
 type round struct {
 	topology.Findings
 	layout   *topology.Map
@@ -180,7 +180,7 @@ func (c *Changer) heal(ctx context.Context, layout *topology.Map, unhealed map[u
 	} else if h.due.IsZero() {
 		h.due = h.last
 	}
-	if len(d.Nodes) > 0 && ctx.Err() == nil && (c.isFirstSteward(layout) || h.last.Sub(h.due) >= deputyPoll) {
+	if len(d.Nodes) > 0 && ctx.Err() == nil && (c.isFirstCoordinator(layout) || h.last.Sub(h.due) >= deputyPoll) {
 		r.failure = c.record(ctx, r, d)
 	}
 	c.findObstacles(ctx, r)

@@ -131,7 +131,7 @@ func TestALearnerIsDroppedForADeadNodesSeatOnlyIfItGetsThatSeat(t *testing.T) {
 			heard.nodes = map[uint32]condition{1: sound, 2: silent, 3: third, 4: sound}
 			c := network.firstNodeOf(t, layout)
 			c.healer.down = map[uint32]time.Duration{2: lastingAfter}
-			err := c.step(t.Context(), c.maps.Map(), new(steward), heard)
+			err := c.step(t.Context(), c.maps.Map(), new(coordinator), heard)
 			proposed, _ := topology.ParseDecision(network.proposed)
 			drops := 0
 			for _, step := range proposed.Steps {
@@ -150,8 +150,8 @@ func TestALearnerIsDroppedForADeadNodesSeatOnlyIfItGetsThatSeat(t *testing.T) {
 	}
 }
 
-// Nothing tells a steward that has just started what its last plan had to do without.
-func TestAStewardLooksAgainAtAMapThatCouldBeBetter(t *testing.T) {
+// Nothing tells a coordinator that has just started what its last plan had to do without.
+func TestACoordinatorLooksAgainAtAMapThatCouldBeBetter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		unplanned, err := sixNodes(t).Apply(topology.Decision{Nodes: inThreeZones(7)[6:]})
 		if err != nil {

@@ -28,7 +28,7 @@ const (
 	Off     HealingState = "off"
 )
 
-// Healing is what a steward says of healing. Any other node's is zero.
+// Healing is what a coordinator says of healing. Any other node's is zero.
 type Healing struct {
 	State   HealingState `json:"state"`
 	Summary string       `json:"summary"`
@@ -40,7 +40,7 @@ var errNoControl = errors.New("this node reaches no majority of the control grou
 
 var errUnformed = errors.New("not every group is known to have formed; start every node, and run 'verdict bootstrap' if the cluster is new")
 
-// Healing returns what this node found in its last round as a steward.
+// Healing returns what this node found in its last round as a coordinator.
 func (c *Changer) Healing() Healing {
 	c.healer.mu.Lock()
 	defer c.healer.mu.Unlock()

@@ -10,7 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node/mesh"
 )
 
-// After an upgrade, the stewards raise the map's level by themselves: see topology/level.go. Each member must say that it
+// After an upgrade, the coordinators raise the map's level by themselves: see topology/level.go. Each member must say that it
 // understands the new level. A member that is down may come back with the old release, so the raise waits until that member
 // answers, has been removed, or has been declared lost.
 
@@ -55,7 +55,7 @@ func (c *Changer) raiseLevel(ctx context.Context) {
 		if !mesh.Sleep(ctx, raisePoll+time.Duration(len(c.maps.Map().Nodes))*raisePollPerNode) {
 			return
 		}
-		if layout := c.maps.Map(); layout.Level < topology.Level && c.isSteward(layout) {
+		if layout := c.maps.Map(); layout.Level < topology.Level && c.isCoordinator(layout) {
 			if err := c.raise(ctx, layout); err != nil && ctx.Err() == nil {
 				c.mesh.Log.Warn("cannot raise the format of the map yet", "error", err)
 			}

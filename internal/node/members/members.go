@@ -2,7 +2,7 @@
 // package gossip decides each map, and package host follows it.
 //
 //   - members.go: an operator's change begins, and its progress is reported
-//   - steward.go: the holders of the control group see every move through
+//   - coordinator.go: the holders of the control group see every move through
 //   - survey.go: how far each replica has come
 //   - plan.go: learners are chosen among the nodes that answer, and healing's at a limited rate
 //   - watch.go, healer.go, healing.go: nodes that are down are noticed, lose their seats, and the status says so
@@ -19,10 +19,10 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/moves"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/node/cmdtoken"
 	"github.com/verdict-project/verdict/internal/node/gossip"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/mesh"
-	"github.com/verdict-project/verdict/internal/node/ticket"
 )
 
 // Changer is one node's part in changes of members.
@@ -31,7 +31,7 @@ type Changer struct {
 	maps     *gossip.Keeper
 	replicas *host.Replicas
 	healer   healer
-	replan   chan struct{} // tells the steward that other nodes are down than at its last plan, or that healing has work left
+	replan   chan struct{} // tells the coordinator that other nodes are down than at its last plan, or that healing has work left
 }
 
 // New returns a Changer, which answers the other nodes' questions from now on.
@@ -91,11 +91,11 @@ func (p *Plan) note(layout *topology.Map, d topology.Decision) {
 }
 
 // Change begins the change if it has not begun yet, and says how far it has come. The caller repeats the call, at any node, until it is
-// Done, with a ticket that only follows: see package ticket. It calls proposing before it proposes a new map.
+// Done, with a token that only follows: see package cmdtoken. It calls proposing before it proposes a new map.
 func (c *Changer) Change(ctx context.Context, change topology.Change, proposing func()) (Progress, error) {
 	heard, whole := newSurvey(), true
 	var made Plan
-	id, ticketed := ticket.ID(ctx)
+	id, hasToken := cmdtoken.ID(ctx)
 	subjects, rivals := change.Subjects()
 	for {
 		layout, err := c.maps.LatestMap(ctx)
@@ -103,17 +103,17 @@ func (c *Changer) Change(ctx context.Context, change topology.Change, proposing 
 		if _, done := layout.Awaited(change); err != nil && (change.Remove != c.mesh.Name || !layout.HasRemoved(c.mesh.Name) || !done) {
 			return Progress{}, err
 		}
-		if ticket.Follows(ctx) && layout.Undoes(change) {
-			return Progress{}, ticket.ErrOvertaken
-		} else if ticket.Follows(ctx) || ticketed && change.Await != nil && !change.DryRun {
+		if cmdtoken.Follows(ctx) && layout.Undoes(change) {
+			return Progress{}, cmdtoken.ErrOvertaken
+		} else if cmdtoken.Follows(ctx) || hasToken && change.Await != nil && !change.DryRun {
 			return c.progress(ctx, layout, change), nil
 		}
-		// An order that changes nothing takes a version too, unless one has been decided since its ticket.
-		settled, objection := !ticketed || err != nil, error(nil)
+		// An order that changes nothing takes a version too, unless one has been decided since its token.
+		settled, objection := !hasToken || err != nil, error(nil)
 		if err == nil && !change.DryRun {
 			var taken bool
 			taken, objection = c.maps.Review(ctx, layout, rivals)
-			settled = settled || taken || errors.Is(objection, ticket.ErrOvertaken)
+			settled = settled || taken || errors.Is(objection, cmdtoken.ErrOvertaken)
 		}
 		decision, needed, err := layout.Begin(change)
 		if err != nil {
@@ -122,7 +122,7 @@ func (c *Changer) Change(ctx context.Context, change topology.Change, proposing 
 		if change.Nodes != nil || change.DryRun {
 			made.note(layout, decision)
 		}
-		if !needed && settled && (whole || objection != nil) && !change.DryRun { // the stewards plan any steps that are left
+		if !needed && settled && (whole || objection != nil) && !change.DryRun { // the coordinators plan any steps that are left
 			progress := c.progress(ctx, layout, change)
 			progress.Plan = made
 			return progress, nil
@@ -150,7 +150,7 @@ func (c *Changer) Change(ctx context.Context, change topology.Change, proposing 
 		if change.DryRun {
 			return preview(layout, decision, made)
 		}
-		if err := ticket.Check(ctx); err != nil && !ticketed { // a plan may take seconds
+		if err := cmdtoken.Check(ctx); err != nil && !hasToken { // a plan may take seconds
 			return Progress{}, err
 		}
 		proposing()

@@ -9,7 +9,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
-// Regrouping: see topology/regroup.go. It is the least urgent of all moves, so the first steward begins a batch only once the list of nodes
+// Regrouping: see topology/regroup.go. It is the least urgent of all moves, so the first coordinator begins a batch only once the list of nodes
 // has stayed the same for the map's HealAfter, and only if every node that takes seats is sound and each learner has room.
 
 const (
@@ -18,7 +18,7 @@ const (
 	mostRest = 10 * time.Second
 )
 
-// regrouper is what a steward remembers for regrouping.
+// regrouper is what a coordinator remembers for regrouping.
 type regrouper struct {
 	layout *topology.Map
 	nodes  time.Time // since when the map has had these nodes

@@ -10,13 +10,13 @@ import (
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
-// No node polls the whole cluster. Each has links to its neighbours anyway, and tells the stewards which of them are down.
-// It also tells them of itself when the map has it wrong: it is back, or has been drained. The stewards then ask those
+// No node polls the whole cluster. Each has links to its neighbours anyway, and tells the coordinators which of them are down.
+// It also tells them of itself when the map has it wrong: it is back, or has been drained. The coordinators then ask those
 // nodes themselves. So a healthy cluster of any size sends nothing, but for a question now and then to each free spare.
 
 const (
 	topicNotice = "notice"
-	// watchEvery is how often a node looks at its links, and a steward at the nodes that it was told of.
+	// watchEvery is how often a node looks at its links, and a coordinator at the nodes that it was told of.
 	watchEvery = time.Second
 )
 
@@ -34,7 +34,7 @@ func (c *Changer) newlyLost(layout *topology.Map) []uint32 {
 	})
 }
 
-// spareChecks is how many times in HealAfter a steward asks the free spares, which have no neighbour that would miss them.
+// spareChecks is how many times in HealAfter a coordinator asks the free spares, which have no neighbour that would miss them.
 const spareChecks = 10
 
 // sparesToCheck returns the free spares, if it is time to ask them.
@@ -61,7 +61,7 @@ func (c *Changer) missed() (ids []uint32) {
 	return ids
 }
 
-// notify tells the stewards which nodes to look at, if any: at once if it is urgent, and otherwise in their next rounds.
+// notify tells the coordinators which nodes to look at, if any: at once if it is urgent, and otherwise in their next rounds.
 func (c *Changer) notify(urgent bool) {
 	layout := c.maps.Map()
 	self, member := layout.Node(c.mesh.ID)
@@ -89,10 +89,10 @@ func (c *Changer) notify(urgent bool) {
 	}
 }
 
-// repeatsPerSecond bounds the repeated notices that a steward gets. While a zone reboots, every other node misses a neighbour.
+// repeatsPerSecond bounds the repeated notices that a coordinator gets. While a zone reboots, every other node misses a neighbour.
 const repeatsPerSecond = 200
 
-// lastNotice is what a node last told the stewards in one of its looks, and how many looks ago.
+// lastNotice is what a node last told the coordinators in one of its looks, and how many looks ago.
 type lastNotice struct {
 	ids []uint32
 	age int
@@ -109,7 +109,7 @@ func (last *lastNotice) due(ids []uint32, nodes int) bool {
 
 func (c *Changer) hearNotice(notice []byte) ([]byte, error) {
 	r := wire.NewReader(notice)
-	c.healer.note(r.Bool() && c.isFirstSteward(c.maps.Map()), readIDs(&r))
+	c.healer.note(r.Bool() && c.isFirstCoordinator(c.maps.Map()), readIDs(&r))
 	return nil, r.Finish()
 }
 
@@ -127,7 +127,7 @@ func (c *Changer) AwaitMaintenance(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("the control group has not recorded the maintenance: %w", ctx.Err())
-		case <-time.After(stewardPoll):
+		case <-time.After(coordinatorPoll):
 		}
 	}
 }

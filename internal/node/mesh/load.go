@@ -101,7 +101,7 @@ func (m *Mesh) IsCutOff(nodes []uint32) bool {
 	const late = Patience / 2 // TCP takes 200 ms to repeat a packet, and one loss is no cut
 	heard := 0
 	for _, id := range nodes {
-		if id == m.ID || !m.Links.Suspects(id, late+m.Hiccup()) || m.Links.Falters(id) {
+		if id == m.ID || !m.Links.Suspects(id, late+m.Hiccup()) || m.Links.IsLossy(id) {
 			heard++
 		}
 	}

@@ -57,7 +57,7 @@ func (m *Mesh) Up(id uint32) bool { return m.Links.Up(id) }
 type FailureDetector interface {
 	Up(node uint32) bool
 	Suspects(node uint32, cost time.Duration) bool
-	Falters(node uint32) bool
+	IsLossy(node uint32) bool
 	BrokeWithin(node uint32, while time.Duration) bool
 	Process(node uint32) uint64
 	ReadsRuns(node uint32) bool

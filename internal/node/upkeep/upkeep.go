@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/node/cmdtoken"
 	"github.com/verdict-project/verdict/internal/node/gossip"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/members"
 	"github.com/verdict-project/verdict/internal/node/mesh"
-	"github.com/verdict-project/verdict/internal/node/ticket"
 )
 
 // Step is a part of a drain, and the topic of the question that asks for it.
@@ -55,15 +55,15 @@ type Agent struct {
 	maps     *gossip.Keeper
 	replicas *host.Replicas
 	members  *members.Changer
-	tickets  *ticket.Desk
+	tokens   *cmdtoken.Issuer
 
 	mu    sync.Mutex
 	taken map[Step]time.Time // when this node last took each step
 }
 
 // New returns an Agent, which answers the other nodes from now on.
-func New(m *mesh.Mesh, keeper *gossip.Keeper, replicas *host.Replicas, changer *members.Changer, tickets *ticket.Desk) *Agent {
-	a := &Agent{mesh: m, maps: keeper, replicas: replicas, members: changer, tickets: tickets, taken: map[Step]time.Time{}}
+func New(m *mesh.Mesh, keeper *gossip.Keeper, replicas *host.Replicas, changer *members.Changer, tokens *cmdtoken.Issuer) *Agent {
+	a := &Agent{mesh: m, maps: keeper, replicas: replicas, members: changer, tokens: tokens, taken: map[Step]time.Time{}}
 	for _, step := range []Step{Announce, Withdraw, Park, Undrain} {
 		m.RPC.Handle(string(step), func(question []byte) ([]byte, error) { return nil, a.hearStep(step, question) })
 	}
@@ -108,19 +108,19 @@ func (a *Agent) order(ctx context.Context, step Step, id uint32) error {
 
 // stepQuestion says when the command was given, by the clock of the node that is asked. A question can wait long in a link or a socket.
 type stepQuestion struct {
-	Stamp   ticket.Stamp
+	Stamp   cmdtoken.Stamp
 	Earlier time.Duration // than the stamp
 }
 
 func (a *Agent) askForStep(ctx context.Context, step Step, id uint32) error {
 	var question []byte // release 0.2.0 gives no stamp, and needs none
-	earlier := ticket.Age(ctx)
-	if stamp, err := ticket.StampOf(ctx, a.mesh, id); err == nil {
+	earlier := cmdtoken.Age(ctx)
+	if stamp, err := cmdtoken.StampOf(ctx, a.mesh, id); err == nil {
 		question, _ = json.Marshal(stepQuestion{stamp, earlier}) // numbers always encode
 	} else if errors.Is(err, mesh.ErrSilent) {
 		return err
 	}
-	if err := ticket.Check(ctx); err != nil && step != Withdraw {
+	if err := cmdtoken.Check(ctx); err != nil && step != Withdraw {
 		return errLate
 	}
 	_, err := a.mesh.RPC.AskWhile(ctx, id, string(step), question, func(waited time.Duration) bool { return waited < stepPatience+mesh.RPCTimeout })
@@ -139,7 +139,7 @@ func (a *Agent) hearStep(step Step, question []byte) error {
 		if err := json.Unmarshal(question, &q); err != nil {
 			return err
 		}
-		age, good := a.tickets.Age(q.Stamp)
+		age, good := a.tokens.Age(q.Stamp)
 		if given = time.Now().Add(-age - q.Earlier); !good {
 			return errLate
 		}
@@ -151,7 +151,7 @@ func (a *Agent) hearStep(step Step, question []byte) error {
 	}
 	a.mu.Unlock()
 	if overtaken {
-		return ticket.ErrOvertaken
+		return cmdtoken.ErrOvertaken
 	}
 	return a.take(step)
 }

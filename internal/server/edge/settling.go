@@ -8,7 +8,7 @@ import "time"
 // hold the connections. Those are free for the next calls, the dials end, and the crowd's own calls are answered.
 
 // NewMajority is for how long calls make way after a majority has come back. That outlasts the second for which a
-// balancer shuns a node. Any longer, and callers that retry a refusal at once keep the node from clearing its backlog.
+// balancer avoids a node. Any longer, and callers that retry a refusal at once keep the node from clearing its backlog.
 const NewMajority = 2 * time.Second
 
 // MustMakeWay reports whether a call should be refused rather than hold this connection while the replicas decide.

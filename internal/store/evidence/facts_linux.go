@@ -86,18 +86,18 @@ func originOf(path string) (born int64, subvolume uint64) {
 // mapExtents is FS_IOC_FIEMAP of linux/fs.h, which needs no privilege.
 const mapExtents = 0xc020660b
 
-// tripwireSystems keep a block beyond the end of a file, and show it to mapExtents.
-var tripwireSystems = []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.OVERLAYFS_SUPER_MAGIC}
+// markSystems keep a block beyond the end of a file, and show it to mapExtents.
+var markSystems = []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.OVERLAYFS_SUPER_MAGIC}
 
-// tripwireOf returns the first tripwire at or after an offset, and unknownTripwire with any error.
-func tripwireOf(path string, from tripwire) (tripwire, error) {
+// truncationMarkOf returns the first truncation mark at or after an offset, and unknownMark with any error.
+func truncationMarkOf(path string, from truncationMark) (truncationMark, error) {
 	var system unix.Statfs_t
-	if unix.Statfs(path, &system) != nil || !slices.Contains(tripwireSystems, uint32(system.Type)) {
-		return unknownTripwire, nil
+	if unix.Statfs(path, &system) != nil || !slices.Contains(markSystems, uint32(system.Type)) {
+		return unknownMark, nil
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return unknownTripwire, err
+		return unknownMark, err
 	}
 	defer file.Close()
 	request := struct {
@@ -108,13 +108,13 @@ func tripwireOf(path string, from tripwire) (tripwire, error) {
 	}{start: uint64(from), length: math.MaxInt64, room: 1}
 	switch _, _, errno := unix.Syscall(unix.SYS_IOCTL, file.Fd(), mapExtents, uintptr(unsafe.Pointer(&request))); {
 	case errno == unix.EIO, errno == unix.ENOMEM, errno == unix.EINTR:
-		return unknownTripwire, &fs.PathError{Op: "map the extents of", Path: path, Err: errno}
+		return unknownMark, &fs.PathError{Op: "map the extents of", Path: path, Err: errno}
 	case errno != 0: // a sandbox may refuse the request in many ways
-		return unknownTripwire, nil
+		return unknownMark, nil
 	case request.found == 0:
-		return noTripwire, nil
+		return noMark, nil
 	}
-	return tripwire(request.offset), nil
+	return truncationMark(request.offset), nil
 }
 
 // KeepsHoles reports whether only a write to a hole fills it. Before Linux 6.6, XFS writes back all of a large page, and

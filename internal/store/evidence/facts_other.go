@@ -8,7 +8,7 @@ func identityOf(fs.FileInfo) FileID { return Unidentified }
 
 func factsOf(string, fs.FileInfo) fileFacts { return fileFacts{} }
 
-func tripwireOf(string, tripwire) (tripwire, error) { return unknownTripwire, nil }
+func truncationMarkOf(string, truncationMark) (truncationMark, error) { return unknownMark, nil }
 
 func mountOf(string) uint64 { return 0 }
 

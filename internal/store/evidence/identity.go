@@ -22,7 +22,7 @@ import (
 //   - A file that is made anew has another inode or, if the number is reused, another time of birth.
 //   - An identity file that is written over has another time of modification. If that is set back too, as by cp -a, it
 //     has lost the space that was reserved beyond its end.
-//   - A log that is written over has lost the block that was reserved beyond its end (tripwire.go). If it was not truncated, it has lost its hole.
+//   - A log that is written over has lost the block that was reserved beyond its end (truncation.go). If it was not truncated, it has lost its hole.
 //   - A tool that skips unchanged files, as rsync does, sets the times of a log and leaves the identity file alone (touched.go).
 //   - Files that are laid over those of a later Open bring back an identity file that was removed.
 //   - A clean stop renames the identity file, so a backup of the running store brings back a name that was gone.
@@ -59,13 +59,13 @@ func (f fileFacts) sameFile(g fileFacts) bool {
 
 // description is the record, which is stored as JSON.
 type description struct {
-	Number    uint64
-	File      fileFacts
-	Progress  fileFacts // as it was made
-	Logs      [2]fileFacts
-	Tripwires [2]tripwire // of the logs
-	Holes     [2]bool     // likewise
-	Boot      string      // of the machine; empty if unknown
+	Number          uint64
+	File            fileFacts
+	Progress        fileFacts // as it was made
+	Logs            [2]fileFacts
+	TruncationMarks [2]truncationMark `json:"Tripwires"` // of the logs
+	Holes           [2]bool           // likewise
+	Boot            string            // of the machine; empty if unknown
 	// Devices has the serial numbers of the disks beneath the file system, each as KIND=VALUE.
 	Devices []string
 	// Earlier has the identity files with lower numbers that were still there. A crash may keep them from being removed.
@@ -124,9 +124,9 @@ func (id *Identity) factsAboutIdentity(number uint64) (facts fileFacts, stopped 
 	return facts, true, err
 }
 
-// describe describes the files as they are now. It looks for each tripwire where it was laid, since a log may have several:
+// describe describes the files as they are now. It looks for each truncation mark where it was laid, since a log may have several:
 // when ext4 replays its fast commits, it may bring back one that the store had truncated away.
-func (id *Identity) describe(number uint64, laid [2]tripwire) (now description, err error) {
+func (id *Identity) describe(number uint64, laid [2]truncationMark) (now description, err error) {
 	now = description{Number: number, Boot: id.boot, Devices: devicesOf(id.path), Earlier: map[uint64]fileFacts{}}
 	others, err := id.identityFiles()
 	for _, other := range others {
@@ -139,7 +139,7 @@ func (id *Identity) describe(number uint64, laid [2]tripwire) (now description, 
 	}
 	for i := 0; i < len(id.logs) && err == nil; i++ {
 		if now.Logs[i], err = id.factsAbout(id.logPath(i)); err == nil {
-			now.Tripwires[i], err = tripwireOf(id.logPath(i), max(laid[i], firstTripwire))
+			now.TruncationMarks[i], err = truncationMarkOf(id.logPath(i), max(laid[i], firstMark))
 			if err == nil {
 				now.Holes[i], err = hasHole(id.logPath(i))
 			}
@@ -178,7 +178,7 @@ func (id *Identity) SignOfCopy(stored []byte, inventory map[FileID]bool, flushes
 	if err := json.Unmarshal(stored, &was); err != nil {
 		return "", fmt.Errorf("%w: the record of its identity file: %w", failstop.ErrDamaged, err)
 	}
-	now, err := id.describe(was.Number, was.Tripwires)
+	now, err := id.describe(was.Number, was.TruncationMarks)
 	if err != nil {
 		return "", err
 	}
@@ -357,9 +357,9 @@ func (id *Identity) removeOthers(number uint64) error {
 
 // record has the next commit record the files as they are now.
 func (id *Identity) record(number uint64) error {
-	laid := id.layTripwires()
+	laid := id.layTruncationMarks()
 	now, err := id.describe(number, laid)
-	now.Tripwires = laid
+	now.TruncationMarks = laid
 	if err == nil && id.progress.file != nil {
 		now.Progress, err = id.factsAbout(id.progress.path)
 	}

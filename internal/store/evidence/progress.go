@@ -117,8 +117,8 @@ func (id *Identity) signInProgress(was description, now *description, flushes ui
 
 // renameExplainsLostReserve reports whether the reserve of a renamed progress file is to be ignored. Btrfs may log a rename
 // without the file's extents, and then frees the reserve when it replays that log after a loss of power. A sync would come too late
-// for a loss just after the rename. The logs are never renamed, and their tripwires show any tool that truncates what it restores.
+// for a loss just after the rename. The logs are never renamed, and their truncation marks show any tool that truncates what it restores.
 func (was description) renameExplainsLostReserve(now description) bool {
 	onBtrfs := was.Progress.Subvolume != 0
-	return onBtrfs && slices.ContainsFunc(was.Tripwires[:], tripwire.isLaid) && !slices.Contains(now.Tripwires[:], unknownTripwire)
+	return onBtrfs && slices.ContainsFunc(was.TruncationMarks[:], truncationMark.isLaid) && !slices.Contains(now.TruncationMarks[:], unknownMark)
 }

@@ -23,9 +23,9 @@ func (was description) touchedLogs(logs [2]fileFacts) (touched []fileFacts) {
 // logsLookRestored is for a restore that truncates nothing and sets the logs' times. It also holds for
 // a chmod of the logs that changed nothing and was not recorded, which leaves the same traces.
 func (was description) logsLookRestored(now description) bool {
-	for i, found := range now.Tripwires {
-		if was.Tripwires[i] == unknownTripwire && was.Tripwires[1-i].isLaid() && found.isLaid() {
-			now.Logs[i] = was.Logs[i] // the store touched it by laying a tripwire, and crashed before it could record that
+	for i, found := range now.TruncationMarks {
+		if was.TruncationMarks[i] == unknownMark && was.TruncationMarks[1-i].isLaid() && found.isLaid() {
+			now.Logs[i] = was.Logs[i] // the store touched it by laying a truncation mark, and crashed before it could record that
 		}
 	}
 	allTouched := now.File.Changed != was.File.Changed // as by chmod -R
@@ -34,17 +34,17 @@ func (was description) logsLookRestored(now description) bool {
 
 // progressSpeaksForLogs reports whether the progress file would have shown older logs. It would not if it was restored too,
 // or if a loss of power has taken it back to the backup's. A volume that is torn from a running machine takes it back as well.
-// That is left to the rollback counter, and to the tripwires in case that is restored too.
+// That is left to the rollback counter, and to the truncation marks in case that is restored too.
 func (was description) progressSpeaksForLogs(now description) bool {
-	return was.Boot != "" && was.Boot == now.Boot && !now.Progress.touched() && slices.ContainsFunc(was.Tripwires[:], tripwire.isLaid)
+	return was.Boot != "" && was.Boot == now.Boot && !now.Progress.touched() && slices.ContainsFunc(was.TruncationMarks[:], truncationMark.isLaid)
 }
 
 // Sighting is what can change about the files of a running store.
 type Sighting struct {
-	logs      [2]fileFacts
-	tripwires [2]tripwire
-	holes     [2]bool
-	devices   []string
+	logs            [2]fileFacts
+	truncationMarks [2]truncationMark
+	holes           [2]bool
+	devices         []string
 }
 
 // Look goes by path, and may wait for a device. It may run beside any other method.
@@ -54,8 +54,8 @@ func (id *Identity) Look() (seen Sighting) {
 		if info, err := id.fs.Stat(path); err == nil { // or else it is not accepted
 			seen.logs[i] = factsOf(path, info)
 		}
-		seen.tripwires[i], _ = tripwireOf(path, firstTripwire) // Accept asks again
-		seen.holes[i], _ = hasHole(path)                       // an error only has the hole ignored until the next look
+		seen.truncationMarks[i], _ = truncationMarkOf(path, firstMark) // Accept asks again
+		seen.holes[i], _ = hasHole(path)                               // an error only has the hole ignored until the next look
 	}
 	seen.devices = devicesOf(id.path)
 	return seen
@@ -70,8 +70,8 @@ func (id *Identity) Accept(seen Sighting) bool {
 	if id.number == 0 || !d.Logs[0].sameFile(seen.logs[0]) || !d.Logs[1].sameFile(seen.logs[1]) {
 		return false
 	}
-	if seen.tripwires != d.Tripwires {
-		d.Tripwires = id.layTripwires()
+	if seen.truncationMarks != d.TruncationMarks {
+		d.TruncationMarks = id.layTruncationMarks()
 		for i := range seen.logs { // on Btrfs, that touches them
 			if log, err := id.factsAbout(id.logPath(i)); err == nil && log.sameFile(seen.logs[i]) {
 				seen.logs[i] = log
@@ -83,7 +83,7 @@ func (id *Identity) Accept(seen Sighting) bool {
 	}
 	if otherDevices(d.Devices, seen.devices) {
 		d.Devices = seen.devices
-	} else if d.Tripwires == id.recorded.Tripwires && d.Holes == id.recorded.Holes && len(d.touchedLogs(seen.logs)) == 0 && d.Logs[0].Access == seen.logs[0].Access && d.Logs[1].Access == seen.logs[1].Access {
+	} else if d.TruncationMarks == id.recorded.TruncationMarks && d.Holes == id.recorded.Holes && len(d.touchedLogs(seen.logs)) == 0 && d.Logs[0].Access == seen.logs[0].Access && d.Logs[1].Access == seen.logs[1].Access {
 		return false
 	}
 	d.Logs = seen.logs

@@ -10,7 +10,7 @@ import (
 )
 
 // Each file has a hole: one block near its start that the log never writes. A tool that writes a backup over the file
-// fills it, even if it truncates nothing, and so tells the restored file from the original (evidence/tripwire.go).
+// fills it, even if it truncates nothing, and so tells the restored file from the original (evidence/truncation.go).
 //
 // Readers need not know of it, since it lies inside a filler: an entry with no number, whose batch is zeros.
 

@@ -16,7 +16,7 @@ import (
 // behind with its input is suspected within a few round trips. Suspicion only changes which replica is asked
 // first. Down is a different statement: it means that the connection has failed, and takes a second to establish.
 //
-// A link that loses packets is prompt between its stalls, so suspicion comes and goes. Such a link falters: it has
+// A link that loses packets is prompt between its stalls, so suspicion comes and goes. Such a link is lossy: it has
 // stalled twice of late. One stall, as in a freeze or a restart, says nothing of what comes next.
 
 const (
@@ -32,10 +32,10 @@ const (
 	leastLasts = time.Second
 	// leastStall is how late a probe's answer must be to count as a stall. TCP takes 200 ms or more to repeat a packet.
 	leastStall = 100 * time.Millisecond
-	// A link falters if two stalls end within stallsApart, since a lossy one can take seconds to connect again. It does so
-	// for FalterLasts, which is less than promise 4 gives a link that has been mended.
+	// A link is lossy if two stalls end within stallsApart, since a lossy one can take seconds to connect again. It stays so
+	// for LossyFor, which is less than promise 4 gives a link that has been mended.
 	stallsApart = 10 * time.Second
-	FalterLasts = 4 * time.Second
+	LossyFor    = 4 * time.Second
 )
 
 // detector watches one node's urgent link. It is written under that link's lock, and read without.
@@ -49,8 +49,8 @@ type detector struct {
 	// recent is the longest round trip of late: every echo halves it, down to that echo's own.
 	recent atomic.Int64
 
-	stalled  instant      // when the latest stall ended
-	faltered atomic.Int64 // the same, for the latest that followed another
+	stalled instant      // when the latest stall ended
+	lossyAt atomic.Int64 // the same, for the latest that followed another
 }
 
 func timeoutFor(roundTrip time.Duration) time.Duration {
@@ -83,7 +83,7 @@ func (d *detector) echoed(s stamps, now instant, more bool) {
 		// The round trip would not show it, since the echo may be of a frame that left as the stall ended.
 		if time.Duration(now-probe) > timeoutFor(time.Duration(d.least.Load()))+leastStall {
 			if d.stalled != 0 && time.Duration(now-d.stalled) < stallsApart {
-				d.faltered.Store(int64(now))
+				d.lossyAt.Store(int64(now))
 			}
 			d.stalled = now
 		}
@@ -106,21 +106,21 @@ func (d *detector) echoed(s stamps, now instant, more bool) {
 }
 
 // reconnected records a new connection to the same process. A link shows no stalls while it has no connection,
-// so one that has faltered of late would otherwise come back as sound.
+// so one that has been lossy of late would otherwise come back as sound.
 func (d *detector) reconnected(now instant) {
-	if d.falteredWithin(stallsApart, now) {
-		d.faltered.Store(int64(now))
+	if d.wasLossyWithin(stallsApart, now) {
+		d.lossyAt.Store(int64(now))
 		d.stalled = now
 	}
 }
 
-// falters does not count the time since an unanswered probe, which may be that of the next stall.
-func (d *detector) falters(now instant) bool {
-	return d.falteredWithin(FalterLasts, cmp.Or(instant(d.probed.Load()), now))
+// isLossy does not count the time since an unanswered probe, which may be that of the next stall.
+func (d *detector) isLossy(now instant) bool {
+	return d.wasLossyWithin(LossyFor, cmp.Or(instant(d.probed.Load()), now))
 }
 
-func (d *detector) falteredWithin(span time.Duration, now instant) bool {
-	last := instant(d.faltered.Load())
+func (d *detector) wasLossyWithin(span time.Duration, now instant) bool {
+	last := instant(d.lossyAt.Load())
 	return last != 0 && time.Duration(now-last) < span
 }
 
@@ -152,10 +152,10 @@ func (n *Network) Suspects(node uint32, cost time.Duration) bool {
 	return late > cost
 }
 
-// Falters reports whether the link to the node keeps stalling.
-func (n *Network) Falters(node uint32) bool {
+// IsLossy reports whether the link to the node keeps stalling.
+func (n *Network) IsLossy(node uint32) bool {
 	r := n.find(node)
-	return r != nil && r.detector.faltered.Load() != 0 && r.detector.falters(n.now()) // a sound link costs no reading of the clock
+	return r != nil && r.detector.lossyAt.Load() != 0 && r.detector.isLossy(n.now()) // a sound link costs no reading of the clock
 }
 
 // Timeout returns how long the node may take to answer a probe.

@@ -127,20 +127,20 @@ func TestOneOddEchoHardlyMovesTheCurrentRoundTrip(t *testing.T) {
 
 func TestALinkFaltersOnlyAfterTwoStallsInAShortTime(t *testing.T) {
 	w := settledAt(time.Millisecond)
-	faltersAfter := func(length time.Duration) bool {
+	lossyAfter := func(length time.Duration) bool {
 		w.silence(time.Second)
 		w.now += instant(length)
 		w.answerProbe()
 		w.exchange(time.Millisecond, 0)
-		return w.faltered.Load() != 0
+		return w.lossyAt.Load() != 0
 	}
-	if faltersAfter(leastStall/3) || faltersAfter(leastStall/2) || faltersAfter(time.Minute) {
+	if lossyAfter(leastStall/3) || lossyAfter(leastStall/2) || lossyAfter(time.Minute) {
 		t.Fatal("hiccups or one freeze make it falter")
 	}
-	if w.now += instant(stallsApart); faltersAfter(2 * leastStall) {
+	if w.now += instant(stallsApart); lossyAfter(2 * leastStall) {
 		t.Fatal("two stalls that are far apart make it falter")
 	}
-	if !faltersAfter(2 * leastStall) {
+	if !lossyAfter(2 * leastStall) {
 		t.Error("two lost packets in a row do not")
 	}
 }

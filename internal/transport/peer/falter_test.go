@@ -10,14 +10,14 @@ func TestALinkFaltersOnThroughAStallAndANewConnection(t *testing.T) {
 	var d detector
 	expect := func(seconds time.Duration, want bool) {
 		t.Helper()
-		if d.falters(at(seconds)) != want {
+		if d.isLossy(at(seconds)) != want {
 			t.Errorf("after %d s, want faltering to be %t", seconds, want)
 		}
 	}
 	d.reconnected(at(1))
 	expect(1, false)
 
-	d.faltered.Store(int64(at(2)))
+	d.lossyAt.Store(int64(at(2)))
 	d.probed.Store(int64(at(5)))
 	expect(8, true)
 	d.probed.Store(0)

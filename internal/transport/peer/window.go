@@ -242,7 +242,7 @@ func (n *Network) Load(node uint32) (load Load) {
 	defer l.mu.Unlock()
 	w, now := &l.window, n.now()
 	load.Large = float64(w.large.flying+w.heldBytes) / float64(w.size(now))
-	load.Filled = w.filled != 0 && time.Duration(now-w.filled) < FalterLasts
+	load.Filled = w.filled != 0 && time.Duration(now-w.filled) < LossyFor
 	load.Small = float64(w.small.flying) / float64(max(w.lately(&w.small, now), leastSmall))
 	if load.Moving = w.large.carried+w.small.carried > 0; len(w.small.flights) > 0 { // every frame has a header, and so counts there
 		load.Delay = max(time.Duration(now-w.small.flights[0].sent)-w.distance, 0)

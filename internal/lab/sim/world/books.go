@@ -9,14 +9,14 @@ import (
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
-	"github.com/verdict-project/verdict/internal/node/books"
+	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // closings is what the operator has done to close the books.
 type closings struct {
 	ordered, confirmed *seal.Markers
-	seals              []books.Receipt
+	seals              []retention.Receipt
 	underWay           int
 	rules              int // in force for the prefix dated
 }
@@ -32,7 +32,7 @@ func (a action) closeSome() {
 		m.Span = pick(a.r, m.Span, m.Span, seal.Before(prefix, prefix+"/4"), seal.Slot(pick(a.r, a.slots...).name))
 	}
 	a.say(a.nodes[:1], "close", m)
-	order, began, dies := books.Order{Span: stream.Span{Span: m.Span}, Retire: m.Stage == seal.Retired}, time.Now(), a.r.IntN(2) == 0
+	order, began, dies := retention.Order{Span: stream.Span{Span: m.Span}, Retire: m.Stage == seal.Retired}, time.Now(), a.r.IntN(2) == 0
 	confirmed := a.record.History().Close(history.Closing{Retires: order.Retire, From: func(slot string) (time.Time, bool) { return began, m.Span.Contains(slot) }})
 	a.books.ordered = a.books.ordered.With(m)
 	a.books.underWay++
@@ -46,7 +46,7 @@ func (a action) closeSome() {
 		for ; receipt == nil; receipt = a.receiptOf(order) {
 			time.Sleep(pause)
 			pause = 300 * time.Millisecond
-			_, _ = a.admin().Carry(ctx, order, func(books.Progress) { // the receipt shows how it ended
+			_, _ = a.admin().Carry(ctx, order, func(retention.Progress) { // the receipt shows how it ended
 				if dies {
 					die()
 				}
@@ -76,7 +76,7 @@ func (w *world) checkTallies() {
 	}
 }
 
-func (w *world) receiptOf(order books.Order) *books.Receipt {
+func (w *world) receiptOf(order retention.Order) *retention.Receipt {
 	all, _ := w.admin().Books(context.Background())
 	for _, receipt := range all.Receipts {
 		if receipt.Order == order {
@@ -98,7 +98,7 @@ func (a action) retainBriefly() {
 	a.books.ordered = a.books.ordered.With(seal.Marker{Span: seal.Prefix(dated), Stage: seal.Retired})
 	a.books.underWay, a.books.rules = a.books.underWay+1, a.books.rules+1
 	a.kernel(func() {
-		ctx, rule := context.Background(), books.Rule{Prefix: dated, KeepSeconds: int64(keep / time.Second), Watermark: time.Now().Add(-keep)}
+		ctx, rule := context.Background(), retention.Rule{Prefix: dated, KeepSeconds: int64(keep / time.Second), Watermark: time.Now().Add(-keep)}
 		for _, err := a.admin().SetRule(ctx, rule); err != nil; _, err = a.admin().SetRule(ctx, rule) {
 			time.Sleep(300 * time.Millisecond)
 		}

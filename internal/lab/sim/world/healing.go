@@ -48,7 +48,7 @@ func (a action) die() {
 	}
 }
 
-// strikeAtRegrouping waits for the stewards to begin a batch by themselves, and has a fault strike in one of its moves.
+// strikeAtRegrouping waits for the coordinators to begin a batch by themselves, and has a fault strike in one of its moves.
 func (a action) strikeAtRegrouping() {
 	healed := a.layout.Version
 	if a.await(100*time.Millisecond, func() bool { a.movesHaveEnded(); return a.layout.Version > healed }) {
