@@ -1384,6 +1384,7 @@ components:
             - urn:verdict:problem:forbidden
             - urn:verdict:problem:no-such-route
             - urn:verdict:problem:wrong-method
+            - urn:verdict:problem:wrong-content-type
         title: {type: string}
         status: {type: integer}
         detail: {type: string, description: "What happened, and what to do next."}

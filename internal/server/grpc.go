@@ -45,6 +45,13 @@ func isGRPC(r *http.Request) bool {
 	return r.Method == http.MethodPost && (kind == "application/grpc" || kind == "application/grpc+proto")
 }
 
+func isCompressed(r *http.Request) bool {
+	encoding := r.Header.Get("Grpc-Encoding")
+	return encoding != "" && encoding != "identity"
+}
+
+var errNotGRPC = problem.WrongType.Because("this is a method of gRPC, and needs the content type application/grpc")
+
 func (a *api) grpcHandler() http.Handler {
 	methods := map[string]http.Handler{}
 	unary(methods, verdictv1.VerdictService_Propose_FullMethodName, MaxBatchBytes, a.propose)
@@ -68,6 +75,9 @@ func (a *api) grpcHandler() http.Handler {
 			refuse(w, r, p)
 		} else if method := methods[r.URL.Path]; method == nil {
 			refuse(w, r, problem.NoSuchRoute.Because("there is no such method; see verdict.v1.VerdictService"))
+		} else if isCompressed(r) {
+			w.Header().Set("Grpc-Accept-Encoding", "identity")
+			refuse(w, r, problem.NoSuchRoute.Because("send the call without compression; nothing was proposed"))
 		} else {
 			untilStatedDeadline(w, r, method.ServeHTTP)
 		}
@@ -143,6 +153,10 @@ func grpcError(p *problem.Problem) error {
 	switch p {
 	case errGaveUp: // report the deadline as the client's own timer would, whichever of the two fires first
 		return connect.NewError(connect.CodeDeadlineExceeded, p)
+	case errNotOneMessage: // gRPC's specification gives these two their codes
+		return connect.NewError(connect.CodeUnimplemented, p)
+	case errBrokenMessage:
+		return connect.NewError(connect.CodeInternal, p)
 	case problem.ErrConflict: // which must not be retried
 		return connect.NewError(connect.CodeDataLoss, p)
 	case problem.ErrSealed: // these two share a status, but a caller must be able to tell them apart

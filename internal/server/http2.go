@@ -322,7 +322,13 @@ func (h *heads) shed(s *h2.Stream, r *http.Request) {
 }
 
 // Oversized implements h2.Handler.
-func (h *heads) Oversized(s *h2.Stream) { s.Answer(h.headOf(errUnparsable.Kind), errUnparsable.Body) }
+func (h *heads) Oversized(s *h2.Stream, r *http.Request) {
+	if isGRPC(r) {
+		s.Answer(h.grpcHeadOf(errUnparsable), "")
+	} else {
+		s.Answer(h.headOf(errUnparsable.Kind), errUnparsable.Body)
+	}
+}
 
 // refuseBadTarget answers a request whose target is no URL, as HTTP/1.1 would, and reports whether it has.
 func (h *heads) refuseBadTarget(s *h2.Stream, r *http.Request) bool {

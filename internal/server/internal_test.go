@@ -19,6 +19,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server/edge"
 	"github.com/verdict-project/verdict/internal/server/h2"
+	"github.com/verdict-project/verdict/internal/server/problem"
 )
 
 // When a node sheds depends on its speed, so the node tests that on a
@@ -64,4 +65,10 @@ func TestAPanicInsideTheNodeStopsTheProcess(t *testing.T) {
 	transport := &http.Transport{Protocols: new(http.Protocols)}
 	transport.Protocols.SetUnencryptedHTTP2(version == "2")
 	_, _ = (&http.Client{Transport: transport}).Get("http://" + listener.Addr().String() + path)
+}
+
+func TestAGoCallerIsToldWhyTheGateRefuses(t *testing.T) {
+	if reply := toReply(node.Result{}, problem.Unavailable.Because("any reason")); reply.Value != "any reason" {
+		t.Errorf("the reply is %+v", reply)
+	}
 }

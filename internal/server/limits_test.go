@@ -56,6 +56,34 @@ func TestOneGRPCConnectionHoldsOnlySoManyCalls(t *testing.T) {
 	}
 }
 
+// A library refuses such a call itself once it has the node's settings.
+func TestTooMuchMetadataIsRefusedInGRPC(t *testing.T) {
+	t.Parallel()
+	a := layOut(t)[0]
+	a.start()
+	c := a.dial().send(http2.ClientPreface)
+	frames := http2.NewFramer(c, c.answers)
+	frames.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
+	must(t, frames.WriteSettings())
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	for _, field := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":authority", "verdict"},
+		{":path", verdictv1.VerdictService_Read_FullMethodName}, {"content-type", "application/grpc"}, {"large", strings.Repeat("a", 20_000)}} {
+		must(t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
+	}
+	must(t, frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: true}))
+	for {
+		frame, err := frames.ReadFrame()
+		must(t, err)
+		if answer, ok := frame.(*http2.MetaHeadersFrame); ok {
+			if !slices.Contains(answer.Fields, hpack.HeaderField{Name: "grpc-status", Value: fmt.Sprint(int(codes.InvalidArgument))}) {
+				t.Errorf("the answer is %v", answer.Fields)
+			}
+			return
+		}
+	}
+}
+
 // reserved returns the bytes that m holds for its clients, less those for this question.
 func (m *member) reserved() float64 {
 	_, rest, _ := strings.Cut(m.get("/metrics").body, "\nverdict_client_memory_bytes ")

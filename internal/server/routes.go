@@ -146,6 +146,9 @@ func (a *api) router() http.Handler {
 	errNoRoute := problem.NoSuchRoute.Because("a slot is at %s/NAME: PUT proposes a value for it, and GET reads it; the status page is at /status", slotsPath)
 	mux := http.NewServeMux()
 	mux.Handle("/", errNoRoute)
+	for service := range (reflectionStream{}).GetServiceInfo() {
+		mux.Handle("POST /"+service+"/{method}", errNotGRPC)
+	}
 	allowed := map[string][]string{}
 	for pattern, route := range a.routes() {
 		if route.audience != anyone && !strings.HasSuffix(pattern, stream.Path) && !strings.HasSuffix(pattern, stream.WatchPath) {

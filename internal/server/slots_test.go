@@ -26,6 +26,7 @@ func TestTheFirstProposalWinsAndEveryNodeSaysSo(t *testing.T) {
 	metrics.has(`verdict_requests_total{operation="propose",outcome="lost"} 1`)
 	metrics.has(`verdict_requests_total{operation="read",outcome="undecided"} 1`)
 	metrics.has(`verdict_request_duration_seconds_count{operation="propose"} 2`)
+	metrics.has(`verdict_request_duration_seconds_bucket{operation="propose",le="0.02"}`)
 }
 
 func TestAKeyNamesAProposal(t *testing.T) {

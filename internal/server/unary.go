@@ -35,7 +35,7 @@ func isUnary(r *http.Request) bool {
 
 // plainUnary reports whether r is a Propose or Read in gRPC with no compression, and a valid grpc-timeout or no timeout at all.
 func plainUnary(r *http.Request) (deadline time.Time, ok bool) {
-	if !isUnary(r) || r.Header["Verdict-Timeout"] != nil || r.Header["Grpc-Encoding"] != nil && r.Header.Get("Grpc-Encoding") != "identity" {
+	if !isUnary(r) || r.Header["Verdict-Timeout"] != nil || isCompressed(r) {
 		return deadline, false
 	}
 	timeout := r.Header.Get("Grpc-Timeout")
@@ -52,7 +52,8 @@ func plainUnary(r *http.Request) (deadline time.Time, ok bool) {
 
 var (
 	errMessageTooLarge = problem.BadRequest.Because("this message may have at most %d bytes; nothing was proposed", MaxBatchBytes)
-	errNotOneMessage   = problem.BadRequest.Because("the call must have exactly one whole message, without compression; nothing was proposed")
+	errNotOneMessage   = problem.BadRequest.Because("the call must have exactly one message; nothing was proposed")
+	errBrokenMessage   = problem.BadRequest.Because("the message is cut short, or marked as compressed; nothing was proposed")
 )
 
 func (c *slotCall) beginUnary(r *http.Request) {
@@ -69,7 +70,16 @@ func (c *slotCall) beginUnary(r *http.Request) {
 
 // takeMessage completes the call with its whole body.
 func (c *slotCall) takeMessage(body string) *problem.Problem {
-	if len(body) < grpcPrefixBytes || body[0] != 0 || binary.BigEndian.Uint32([]byte(body[1:grpcPrefixBytes])) != uint32(len(body)-grpcPrefixBytes) {
+	if body == "" {
+		return errNotOneMessage
+	} else if len(body) < grpcPrefixBytes || body[0] != 0 {
+		return errBrokenMessage
+	}
+	if stated, sent := binary.BigEndian.Uint32([]byte(body[1:grpcPrefixBytes])), uint32(len(body)-grpcPrefixBytes); stated > MaxBatchBytes {
+		return errMessageTooLarge
+	} else if stated > sent {
+		return errBrokenMessage
+	} else if stated < sent {
 		return errNotOneMessage
 	}
 	var call batchCall

@@ -49,12 +49,18 @@ func TestACallInGRPCMeansTheSameByCallbackAsInALibrary(t *testing.T) {
 			}
 		}
 		one := framed(&verdictv1.ProposeRequest{Slot: "never", Key: []byte("k")})
-		for _, body := range []string{one + one, "\x01" + one[1:], one[:len(one)-3], one[:3], ""} {
+		for body, want := range map[string]codes.Code{
+			one + one: codes.Unimplemented, "": codes.Unimplemented, "\x01" + one[1:]: codes.Internal, one[:len(one)-3]: codes.Internal, one[:3]: codes.Internal,
+		} {
 			got := ask("POST", propose, body, "Content-Type: application/grpc")
-			if code := got.Header.Get("Grpc-Status") + got.Trailer.Get("Grpc-Status"); code == "" || code == "0" {
-				t.Errorf("the body %q got the code %q", body, code)
+			if code := got.Header.Get("Grpc-Status") + got.Trailer.Get("Grpc-Status"); code != fmt.Sprint(int(want)) {
+				t.Errorf("the body %q got the code %q, want %v", body, code, want)
 			}
 		}
+		if got := ask("POST", propose, one, "Content-Type: application/grpc", "Grpc-Encoding: gzip"); got.Header.Get("Grpc-Accept-Encoding") != "identity" {
+			t.Errorf("a refused compression has the headers %v", got.Header)
+		}
+		ask("POST", propose, "{}", "Content-Type: application/json").isProblem(415, "wrong-content-type")
 		ask("GET", "/v1/slots/never", "").isProblem(404, "undecided")
 	})
 }

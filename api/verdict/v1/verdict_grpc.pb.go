@@ -41,10 +41,12 @@ const (
 //	PERMISSION_DENIED    No right to the slot. This call has changed nothing.
 //	NOT_FOUND            The slot is sealed: it was never decided, and never will be. Final.
 //	OUT_OF_RANGE         The slot is retired: it may have been decided, but that is no longer known. Final.
+//	DATA_LOSS            The slot was decided twice. Do not act on it, and call an operator.
+//	DEADLINE_EXCEEDED    The call's deadline passed before its answer was known.
 //	RESOURCE_EXHAUSTED   The node is overloaded. Pause before asking again.
 //	UNAVAILABLE          No majority of the slot's replicas is in reach.
 //
-// After the last two, or a broken connection, a proposal may still win: ask
+// After the last three, or a broken connection, a proposal may still win: ask
 // again with the same key.
 type VerdictServiceClient interface {
 	// Propose offers a value for a slot, and returns the slot's one decision.
@@ -148,10 +150,12 @@ func (c *verdictServiceClient) GetCluster(ctx context.Context, in *GetClusterReq
 //	PERMISSION_DENIED    No right to the slot. This call has changed nothing.
 //	NOT_FOUND            The slot is sealed: it was never decided, and never will be. Final.
 //	OUT_OF_RANGE         The slot is retired: it may have been decided, but that is no longer known. Final.
+//	DATA_LOSS            The slot was decided twice. Do not act on it, and call an operator.
+//	DEADLINE_EXCEEDED    The call's deadline passed before its answer was known.
 //	RESOURCE_EXHAUSTED   The node is overloaded. Pause before asking again.
 //	UNAVAILABLE          No majority of the slot's replicas is in reach.
 //
-// After the last two, or a broken connection, a proposal may still win: ask
+// After the last three, or a broken connection, a proposal may still win: ask
 // again with the same key.
 type VerdictServiceServer interface {
 	// Propose offers a value for a slot, and returns the slot's one decision.

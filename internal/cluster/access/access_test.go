@@ -91,6 +91,7 @@ func TestCredentialsWorkFromTheirIssueUntilTheyExpire(t *testing.T) {
 		for _, s := range []shown{token, certificate, next} {
 			o.expect(s, "bob")
 		}
+		o.expect(shown{authorization: strings.Replace(token.authorization, " ", "   ", 1)}, "bob")
 		o.expect(shown{"Bearer wrong", certificate.chain}, "no such token")
 		time.Sleep(time.Minute)
 		o.expect(certificate, "expired")

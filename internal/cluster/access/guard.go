@@ -206,15 +206,21 @@ func (g *Guard) IdentifyForTerm(authorization string, chain *Chain) (*Identity, 
 // subject, or a token from elsewhere, may have been given out for an earlier cluster.
 func (g *Guard) NamesCluster(authorization string, chain *Chain) bool {
 	t := g.trust.Load()
-	if _, token, _ := strings.Cut(authorization, " "); authorization != "" {
+	if _, token := cutScheme(authorization); authorization != "" {
 		return strings.HasPrefix(token, t.ownTokens)
 	}
 	h, err := chain.holderFor(t, clientRole)
 	return err == nil && h.bound
 }
 
+// cutScheme splits an Authorization header at its first spaces, of which RFC 6750 allows several.
+func cutScheme(authorization string) (scheme, token string) {
+	scheme, token, _ = strings.Cut(authorization, " ")
+	return scheme, strings.TrimLeft(token, " ")
+}
+
 func (t *trust) identifyBearer(authorization string) (bearer, error) {
-	scheme, token, _ := strings.Cut(authorization, " ")
+	scheme, token := cutScheme(authorization)
 	// How long the look-up takes says something of a hash at most, and nothing of a token.
 	b, known := t.policy.bearers[hashToken(token)]
 	switch {

@@ -170,5 +170,7 @@ func (o ordinary) Open(s *h2.Stream, _ *http.Request) {
 	go s.Prepare(context.Background(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { o.serve(o.conn, w, r) }))()
 }
 
-func (ordinary) Oversized(s *h2.Stream) { s.Answer(h2.NewHead(http.StatusBadRequest, nil), "") }
-func (ordinary) Pause()                 {}
+func (ordinary) Oversized(s *h2.Stream, _ *http.Request) {
+	s.Answer(h2.NewHead(http.StatusBadRequest, nil), "")
+}
+func (ordinary) Pause() {}

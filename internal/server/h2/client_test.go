@@ -121,7 +121,7 @@ func (h *site) Open(s *Stream, r *http.Request) {
 	}
 }
 
-func (h *site) Oversized(s *Stream) { s.Answer(badHead, "oversized") }
+func (h *site) Oversized(s *Stream, _ *http.Request) { s.Answer(badHead, "oversized") }
 
 func (h *site) Pause() {
 	if h.opened > 0 {

@@ -63,8 +63,8 @@ type Handler interface {
 	// Open is given each request once its headers have arrived. It must lead to one call of [Stream.Answer], or of the
 	// function from [Stream.Prepare]. r is valid only during the call, and has no URL, Body or context.
 	Open(s *Stream, r *http.Request)
-	// Oversized must answer a request whose headers exceed Config.HeaderBytes.
-	Oversized(s *Stream)
+	// Oversized must answer a request whose headers exceed Config.HeaderBytes. r has those that came within the limit.
+	Oversized(s *Stream, r *http.Request)
 	// Pause says that all requests that have arrived together have been opened.
 	Pause()
 }
@@ -89,7 +89,12 @@ const (
 	// lingerTime is how long input is still read after the last frame was sent. Closing with input unread would reset
 	// the connection, and the client might lose that frame.
 	lingerTime = time.Second
+	// longestWarning is how long requests may still begin after the first GOAWAY, if the client does not answer its ping.
+	longestWarning = 250 * time.Millisecond
 )
+
+// warningPing follows the first GOAWAY. Its echo comes behind every request that the client sent before it knew.
+var warningPing = [8]byte{'g', 'o', ' ', 'a', 'w', 'a', 'y', '.'}
 
 // Conn is the server's end of one connection.
 type Conn struct {
@@ -122,7 +127,8 @@ type Conn struct {
 	due        []func()           // to be called by unlock
 	reading    bool               // the reader has input at hand, and will wake the writer when it pauses
 	offered    bool               // a table for headers
-	retired    bool               // GOAWAY has been sent, so no more requests begin
+	warned     bool               // the first GOAWAY has been sent
+	retired    bool               // the last GOAWAY has been sent, so no more requests begin
 	ending     bool               // the writer is to send what it has, and stop
 	aborted    bool               // the socket is closed, or about to be
 	lingering  *time.Timer
@@ -161,7 +167,7 @@ func (c *Conn) Start(stopping context.Context) {
 	c.unwatch = context.AfterFunc(stopping, func() {
 		c.mu.Lock()
 		defer c.unlock()
-		c.retire()
+		c.warn()
 	})
 }
 
@@ -255,6 +261,23 @@ func (c *Conn) unlock() {
 	}
 }
 
+// warn tells the client to begin no more requests, and retires once those that it has already sent have arrived (RFC 9113, 6.8).
+// A load balancer cannot always repeat a request that was refused.
+func (c *Conn) warn() {
+	if c.warned || c.retired || c.ending {
+		return
+	}
+	const anyStream = 1<<31 - 1
+	c.warned = true
+	c.out.control(http2.FrameGoAway, 0, 0, anyStream, uint32(http2.ErrCodeNo))
+	c.out.ping(0, warningPing)
+	time.AfterFunc(longestWarning, func() {
+		c.mu.Lock()
+		defer c.unlock()
+		c.retire()
+	})
+}
+
 func (c *Conn) retire() {
 	if !c.retired && !c.ending {
 		c.retired = true
@@ -333,7 +356,7 @@ func (c *Conn) Tick() {
 	case silent >= pingAfter+pingTimeout:
 		go c.abort()
 	case idle >= c.config.IdleTimeout:
-		c.retire()
+		c.warn()
 	case silent >= pingAfter && !c.pinged:
 		c.pinged = true
 		c.out.ping(0, [8]byte{})

@@ -470,22 +470,46 @@ func TestAClientThatDawdlesIsCutOff(t *testing.T) {
 			c.after(testConfig.IdleTimeout / 10)
 			c.must(c.WritePing(false, [8]byte{}))
 		}
-		endsAfter(c, testConfig.IdleTimeout/10, "<NO_ERROR after 0>")
+		endsAfter(c, testConfig.IdleTimeout/10, warning)
+		c.after(longestWarning)
+		c.expect(0, warning+"<NO_ERROR after 0>")
 	})
 }
 
+const warning = "<NO_ERROR after 2147483647>"
+
 func TestAStoppingServerAnswersWhatItHasBegunAndBeginsNoMore(t *testing.T) {
+	echo := func(c *client) { c.must(c.WritePing(true, warningPing)) }
+	silence := func(c *client) { c.after(longestWarning) }
+	for _, reaction := range []func(*client){echo, silence} {
+		talk(t, new(site), func(c *client) {
+			c.put(1, "/echo")
+			c.settle()
+			c.stop()
+			c.expect(0, warning)
+			c.put(3, "/echo") // it was on its way
+			c.data(3, true, "w")
+			c.expect(3, "200 w<END>")
+			reaction(c)
+			c.expect(0, warning+"<NO_ERROR after 3>")
+			c.get(5, "/echo")
+			c.expect(5, "<REFUSED_STREAM>")
+			c.data(1, true, "v")
+			c.expect(1, "200 v<END>")
+			c.after(lingerTime)
+			c.expect(0, warning+"<NO_ERROR after 3>EOF")
+		})
+	}
+}
+
+func TestAHostMustAgreeWithTheAuthority(t *testing.T) {
 	talk(t, new(site), func(c *client) {
-		c.put(1, "/echo")
-		c.settle()
-		c.stop()
-		c.expect(0, "<NO_ERROR after 1>")
-		c.get(3, "/echo")
-		c.expect(3, "<REFUSED_STREAM>")
-		c.data(1, true, "v")
-		c.expect(1, "200 v<END>")
-		c.after(lingerTime)
-		c.expect(0, "<NO_ERROR after 1>EOF")
+		c.get(1, "/echo", "host", "elsewhere")
+		c.expect(1, "<PROTOCOL_ERROR>")
+		c.get(3, "/echo", "host", "HERE:80")
+		c.expect(3, "200 <END>")
+		c.fields(5, true, ":method", "GET", ":scheme", "http", ":path", "/echo")
+		c.expect(5, "200 <END>")
 	})
 }
 

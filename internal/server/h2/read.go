@@ -155,7 +155,7 @@ func (c *Conn) handleFragment(fragment []byte, last bool) error {
 		whole.to.Body(whole.body, nil)
 	case s == nil:
 	case b.oversized():
-		c.handler.Oversized(s)
+		c.handler.Oversized(s, &b.request)
 	default:
 		c.handler.Open(s, &b.request)
 	}
@@ -252,10 +252,13 @@ func (c *Conn) handleControl(frame http2.Frame) error {
 	case *http2.WindowUpdateFrame:
 		return c.handleWindowUpdate(f.StreamID, int64(f.Increment))
 	case *http2.PingFrame:
-		if f.IsAck() {
-			c.noteEcho(f.Data)
-		} else {
+		switch {
+		case !f.IsAck():
 			c.out.ping(http2.FlagPingAck, f.Data)
+		case c.warned && f.Data == warningPing:
+			c.retire()
+		default:
+			c.noteEcho(f.Data)
 		}
 	case *http2.RSTStreamFrame:
 		if c.neverOpened(f.StreamID) {

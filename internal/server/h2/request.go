@@ -116,12 +116,22 @@ func (b *headerBlock) addOrdinary(f *field) (ok bool) {
 // complete fills in the rest of the request, and reports whether it has all that it must. CONNECT is not served.
 func (b *headerBlock) complete() bool {
 	r := &b.request
-	if r.Host == "" {
-		r.Host = r.Header.Get("Host")
+	if host := r.Header.Get("Host"); r.Host == "" {
+		r.Host = host // it may have neither, as when a load balancer passes on HTTP/1.0
+	} else if host != "" && !sameAuthority(host, r.Host, b.scheme) {
+		return false
 	}
 	return httpguts.ValidHeaderFieldName(r.Method) && r.Method != http.MethodConnect &&
 		(b.scheme == "https" || b.scheme == "http") && httpguts.ValidHostHeader(r.Host) &&
 		(strings.HasPrefix(r.RequestURI, "/") || r.RequestURI == "*") && !strings.Contains(r.RequestURI, "\t")
+}
+
+func sameAuthority(a, b, scheme string) bool {
+	usualPort := ":443"
+	if scheme == "http" {
+		usualPort = ":80"
+	}
+	return strings.EqualFold(strings.TrimSuffix(a, usualPort), strings.TrimSuffix(b, usualPort))
 }
 
 // statedLength returns the length that the request gives its body, or -1 if it gives none. It is not ok if no body could

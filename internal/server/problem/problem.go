@@ -49,6 +49,7 @@ var (
 	Forbidden       = Kind{"forbidden", "Forbidden", http.StatusForbidden}
 	NoSuchRoute     = Kind{"no-such-route", "No such route", http.StatusNotFound}
 	WrongMethod     = Kind{"wrong-method", "Wrong method", http.StatusMethodNotAllowed}
+	WrongType       = Kind{"wrong-content-type", "Wrong content type", http.StatusUnsupportedMediaType}
 )
 
 // URI is the type that RFC 9457 gives problems of this kind.

@@ -21,7 +21,7 @@ import (
 
 // The rollback counter is a small file that names the last commit which a node confirmed. It is kept outside the
 // data directory, so that it is not lost or restored along with the data. A store that lacks that commit is
-// therefore known to be an old copy (evidence.go).
+// therefore known to be an old copy (judge.go).
 
 // counterValue is what the file holds.
 type counterValue struct {
