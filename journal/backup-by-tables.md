@@ -47,6 +47,10 @@ A second reading found four more ways to leave a load there:
 | A claim is decided too late, and the next run proposes the slot. The one replica that has it answers at once. | The first load fixes the claims that all loads heed. |
 | An import's retirement, which ends as a seal if it finds a decision, made no claim. | It claims. The claim lapses once the names are retired, so a restore's own retirements do not slow it. |
 
+A third reading found a fifth. A plain retirement seals without a claim, and retires nothing until every group has sealed. While one group was stopped, two replicas sealed a slot that an interrupted load had brought to the third.
+The next run proposed it there, was answered at once, and ended. The opened cluster said *sealed*, and later gave the decision. To refuse retirements would stop a resumed restore, which gives its own.
+So the tables' mark stays until no retirement is under way. A retention rule's steps are in no ledger, and could be cut short in the same place, so they wait for the opening.
+
 A recovery forgets the mark, which is safe: no replica votes until it has merged every surviving disk.
 
 Replicas do not copy from each other during the loading. Each would see its peers a table ahead, and fill that range by pages.

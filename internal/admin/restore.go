@@ -16,7 +16,6 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/cmdtoken"
-	"github.com/verdict-project/verdict/internal/node/gossip"
 	"github.com/verdict-project/verdict/internal/node/retention"
 )
 
@@ -40,8 +39,8 @@ func ReadRestore(request *http.Request) (r topology.Restore, _ error) {
 }
 
 // SetRestore is the node's end of [Client.SetRestore].
-func SetRestore(ctx context.Context, maps *gossip.Keeper, gaps *Gaps, asked topology.Restore) (topology.Restore, error) {
-	for {
+func SetRestore(ctx context.Context, n *node.Node, gaps *Gaps, asked topology.Restore) (topology.Restore, error) {
+	for maps := n.Maps(); ; {
 		layout, err := maps.LatestMap(ctx)
 		next := layout.Restore.Then(asked)
 		if err == nil && asked.Stage == topology.RestoreOpened {
@@ -61,6 +60,10 @@ func SetRestore(ctx context.Context, maps *gossip.Keeper, gaps *Gaps, asked topo
 		if layout.Restore != next {
 			if err := layout.Restore.CheckNext(next); err != nil {
 				return next, retention.Mistaken(err)
+			} else if layout.Restore.TakesTables() && !next.TakesTables() {
+				if err := n.Retention().CheckNoRetirement(ctx); err != nil {
+					return next, err
+				}
 			}
 			decision.Restore = next
 		}

@@ -49,7 +49,7 @@ func (a *api) serveRestore(w http.ResponseWriter, r *http.Request) {
 		a.gate.audit.Record(adminEvent("command", r), "stage", state.Stage, "from", r.RemoteAddr)
 	}
 	if err == nil {
-		state, err = admin.SetRestore(r.Context(), a.node.Maps(), a.gate.gaps, state)
+		state, err = admin.SetRestore(r.Context(), a.node, a.gate.gaps, state)
 	}
 	writeOutcome(w, r, state, err)
 }

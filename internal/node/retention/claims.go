@@ -19,6 +19,10 @@ import (
 // can show that no import is under way. So an import first claims its slots in the control group, and then reads the latest map.
 // A load first has the map that announces tables, and then reads the claims. One of the two therefore sees the other: either
 // the import is refused, or the load proposes those slots like any other caller.
+//
+// A retirement makes no claim, since a resumed restore gives some itself. But it seals first, and may call a slot undecided that a
+// load has brought to one replica. So the cluster takes tables, and stays closed, until no retirement is under way. One that is
+// ordered later meets every load at a majority. A retention rule takes no step in a closed cluster, and a trim is a client's call.
 
 const (
 	// claimClasses bounds what is noted, however much is imported. A claim covers all the slots of a class.
@@ -28,6 +32,9 @@ const (
 
 // ErrTakesTables refuses an import or a seal.
 var ErrTakesTables = errors.New("a restore is loading tables, so nothing was done: try again once it has ended. If 'verdict restore' has stopped, run it again")
+
+// ErrRetiring keeps a cluster taking tables.
+var ErrRetiring = errors.New("the restore cannot end while a retirement is under way, which needs a majority of every group: see 'verdict books'")
 
 // classOf does not use the hash that picks a slot's group, so that a class is spread over all groups.
 func classOf(slot string) uint32 { return crc32.ChecksumIEEE([]byte(slot)) % claimClasses }
@@ -83,6 +90,15 @@ func (k *Coordinator) ClaimForSeal(ctx context.Context, span stream.Span) error 
 func (k *Coordinator) isRetired(ctx context.Context, span stream.Span) (bool, error) {
 	receipt, err := k.receipt(ctx, Order{Span: span, Retire: true}, nil)
 	return receipt != nil, err
+}
+
+// CheckNoRetirement must succeed after the last load has reached a majority, and before the cluster stops taking tables.
+func (k *Coordinator) CheckNoRetirement(ctx context.Context) error {
+	ledger, err := k.Latest(ctx)
+	if err == nil && slices.ContainsFunc(ledger.UnderWay, func(p Pending) bool { return p.Retire }) {
+		return ErrRetiring
+	}
+	return err
 }
 
 // claim is what an import or a seal notes in the control group.

@@ -241,7 +241,7 @@ func (k *Coordinator) retain(ctx context.Context, own paxos.Seat) {
 	}
 	latest := w.latest(rules)
 	k.tell(k.slots.Holders(topology.ControlGroup), topicOffers, offersQuestion{ledger.Version, latest, &own})
-	if k.maps.Map().Level < topology.StrictLevel {
+	if layout := k.maps.Map(); layout.Level < topology.StrictLevel || layout.Restore.Closed() { // see claims.go
 		return // the watermarks keep time meanwhile
 	}
 	due := slices.Clone(latest)
