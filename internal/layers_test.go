@@ -92,7 +92,7 @@ func TestPackagesImportOnlyAlongTheDiagramsArrows(t *testing.T) {
 	layered.holdsFor(t, readSource(t, drawn...))
 
 	for name, forbidden := range map[string]string{
-		"client/new.go":           "internal/store", // a client would have to link Pebble
+		"client/new.go":           "internal/store",
 		"internal/model/new.go":   "internal/node",
 		"internal/server/new.go":  "internal/lab/local", // a node would hold a switch for faults
 		"internal/node/new.go":    "internal/server",
@@ -117,4 +117,23 @@ func TestEveryArrowOfTheDiagramIsAnImport(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOnlyTheReaderOfFormat4AndTheLabImportPebble(t *testing.T) {
+	pebble := []string{"github.com/cockroachdb/pebble", module + "internal/store/format4/pebbledb", module + "internal/vfs/pebblefs"}
+	allowed := []string{"internal/store/format4/pebbledb/", "internal/vfs/pebblefs/", "internal/lab/"}
+	confined := rule(func(f file) (breaches []string) {
+		for _, path := range f.imports() {
+			if !f.isTest() && hasAnyPrefix(path, pebble) && !hasAnyPrefix(f.name, allowed) {
+				breaches = append(breaches, "imports "+path)
+			}
+		}
+		return breaches
+	})
+	confined.holdsFor(t, readSource(t, "internal", "client"))
+	confined.catches(t, "internal/store/new.go", `import "github.com/cockroachdb/pebble/v2/vfs"`)
+}
+
+func hasAnyPrefix(s string, prefixes []string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(s, prefix) })
 }

@@ -14,10 +14,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // devRig runs "verdict dev" again and again on one directory.

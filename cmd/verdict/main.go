@@ -10,12 +10,12 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/internal/process"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/peer"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // labCommands are those that only a build tag adds. A release has none.

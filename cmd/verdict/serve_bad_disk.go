@@ -6,10 +6,10 @@ import (
 	"context"
 	"os"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // The tag baddisk lets a fault run fail a node's disk without root; there is no gain to measure. It is off since a file

@@ -7,7 +7,7 @@ import (
 	"os"
 	"runtime"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // ErrLocked reports that another command holds a lock.

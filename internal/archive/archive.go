@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // Archive is a flat set of files. It may be used from many goroutines and processes at once.

@@ -17,10 +17,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/archive"
 	"github.com/verdict-project/verdict/internal/archive/archivetest"
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // sizes take one request, and several.
@@ -140,9 +140,9 @@ func TestFolder(t *testing.T) {
 }
 
 func TestAFileInAFolderOutlastsALossOfPower(t *testing.T) {
-	disk := vfs.NewCrashableMem()
+	disk := pebblefs.NewCrashableMem()
 	mustPut(t, archive.InFolder(disk, "/new/backup"), "f", noise(1, 1000))
-	mustHold(t, archive.InFolder(disk.CrashClone(vfs.CrashCloneCfg{}), "/new/backup"), "f", noise(1, 1000))
+	mustHold(t, archive.InFolder(disk.CrashClone(pebblefs.Crash{}), "/new/backup"), "f", noise(1, 1000))
 }
 
 func TestBucket(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 const (
@@ -61,7 +61,11 @@ func (f *folder) Get(_ context.Context, name string) (io.ReadCloser, error) {
 	if err := checkName(name); err != nil {
 		return nil, err
 	}
-	return f.fs.Open(f.path(name), vfs.SequentialReadsOption)
+	file, err := f.fs.Open(f.path(name))
+	if err == nil {
+		vfs.AdviseSequential(file)
+	}
+	return file, err
 }
 
 func (f *folder) Delete(_ context.Context, name string) error {
@@ -85,7 +89,7 @@ func (f *folder) Put(ctx context.Context, name string, fill func(io.Writer) erro
 	defer lock.Close()
 	// Emptying a failed draft frees its space. One that was renamed comes back, since cp fails if a file that it has listed is gone.
 	defer func() {
-		if empty, err := f.fs.Create(draft, vfs.WriteCategoryUnspecified); err == nil {
+		if empty, err := f.fs.Create(draft); err == nil {
 			empty.Close()
 		}
 	}()
@@ -140,7 +144,7 @@ func (f *folder) takeDraft() (path string, lock io.Closer, err error) {
 }
 
 func (f *folder) write(path string, fill func(io.Writer) error) (err error) {
-	file, err := f.fs.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := f.fs.Create(path)
 	if err != nil {
 		return err
 	}

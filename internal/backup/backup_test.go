@@ -17,12 +17,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/archive"
 	"github.com/verdict-project/verdict/internal/transport/stream"
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 func must(t *testing.T, err error) {
@@ -46,8 +47,8 @@ func (f Folder) disk() vfs.FS { return f.Archive.(onDisk).fs }
 
 func (f Folder) path(name string) string { return dir + "/" + name }
 
-func memFolder(t *testing.T) (Folder, *vfs.MemFS) {
-	disk := vfs.NewCrashableMem()
+func memFolder(t *testing.T) (Folder, *pebblefs.Mem) {
+	disk := pebblefs.NewCrashableMem()
 	must(t, disk.MkdirAll("/backup", 0o700))
 	return on(disk), disk
 }
@@ -129,12 +130,12 @@ func TestABackupGoesOnAfterALossOfPowerAtAnyOperation(t *testing.T) {
 		_, disk := memFolder(t)
 		for lostAt := range int64(45) {
 			var operations, told atomic.Int64
-			var left *vfs.MemFS
+			var left *pebblefs.Mem
 			var owed time.Time
-			dying := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			dying := pebblefs.Inject(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && operations.Add(1) == lostAt%15+1 {
 					owed = time.UnixMilli(told.Load())
-					left = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: int(lostAt / 15 * 50), RNG: rand.New(rand.NewPCG(1, uint64(lostAt)))})
+					left = disk.CrashClone(pebblefs.Crash{UnsyncedDataPercent: int(lostAt / 15 * 50), RNG: rand.New(rand.NewPCG(1, uint64(lostAt)))})
 				}
 				return nil
 			}))
@@ -153,7 +154,7 @@ func TestAFullDiskIsNamedAndNothingIsSkipped(t *testing.T) {
 		c := ticking{start: time.Now()}
 		f, disk := memFolder(t)
 		var writes atomic.Int64
-		fullOnce := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		fullOnce := pebblefs.Inject(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileWrite && writes.Add(1) == 3 {
 				time.Sleep(time.Second) // the feed goes on meanwhile
 				return syscall.ENOSPC
@@ -204,9 +205,9 @@ func TestAMergeLosesNothingAtAnyMomentAndLeavesItsPartsToACopyUnderWay(t *testin
 	c := ticking{start: time.Now()}
 	f, disk := memFolder(t)
 	w := c.fill(t, f, 35)
-	w.Folder = on(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	w.Folder = on(pebblefs.Inject(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-			left := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(1, 2))})
+			left := disk.CrashClone(pebblefs.Crash{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(1, 2))})
 			if r := c.expectWhole(t, on(left)); r.Decisions != 35 {
 				t.Error(op, r)
 			}
@@ -262,7 +263,7 @@ func rewrite(t *testing.T, from, to Folder, name string, change func([]byte) []b
 	must(t, err)
 	content, err := io.ReadAll(in)
 	must(t, errors.Join(err, in.Close()))
-	out, err := to.disk().Create(to.path(name), vfs.WriteCategoryUnspecified)
+	out, err := to.disk().Create(to.path(name))
 	must(t, err)
 	_, err = out.Write(change(content))
 	must(t, errors.Join(err, out.Close()))

@@ -11,11 +11,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/archive"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // Folder is where a backup is kept, on a disk or in a bucket. Files whose names are not those of a backup are left alone.

@@ -10,9 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // churn is a cluster whose members change at random.
@@ -50,7 +49,7 @@ func (c *churn) strike() {
 	old := c.snapshot(victim)
 	time.Sleep(time.Duration(c.IntN(800)) * time.Millisecond)
 	c.stop(victim)
-	c.setDisk(victim, []*vfs.MemFS{c.snapshot(victim), old, vfs.NewCrashableMem()}[c.IntN(3)])
+	c.setDisk(victim, []*pebblefs.Mem{c.snapshot(victim), old, pebblefs.NewCrashableMem()}[c.IntN(3)])
 	if c.IntN(2) == 0 {
 		c.reboot(victim)
 	}

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
@@ -20,6 +19,8 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }
@@ -37,7 +38,7 @@ type cluster struct {
 
 type member struct {
 	*node.Node // nil while stopped
-	disk       *vfs.MemFS
+	disk       *pebblefs.Mem
 	fs         vfs.FS // disk, or a wrapper of it
 	counterDir string
 	trustDisk  bool
@@ -69,7 +70,7 @@ func newLoneCluster(t testing.TB, size, groups int) *cluster {
 	for i := range size {
 		nodes = append(nodes, topology.Node{Name: "n" + strconv.Itoa(i), Address: fmt.Sprintf("127.0.0.1:%d", ports.First+2*i)})
 		c.members = append(c.members, &member{counterDir: t.TempDir()})
-		c.setDisk(i, vfs.NewCrashableMem())
+		c.setDisk(i, pebblefs.NewCrashableMem())
 	}
 	if c.layout, _, err = topology.New(nodes, groups); err != nil {
 		t.Fatal(err)
@@ -100,7 +101,7 @@ func (c *cluster) all() (all []int) {
 	return all
 }
 
-func (c *cluster) setDisk(i int, disk *vfs.MemFS) {
+func (c *cluster) setDisk(i int, disk *pebblefs.Mem) {
 	c.members[i].disk, c.members[i].fs = disk, roomy{disk}
 }
 
@@ -172,8 +173,8 @@ func (c *cluster) stop(nodes ...int) {
 }
 
 // snapshot returns what a node's disk would hold if it lost power now.
-func (c *cluster) snapshot(i int) *vfs.MemFS {
-	return c.members[i].disk.CrashClone(vfs.CrashCloneCfg{})
+func (c *cluster) snapshot(i int) *pebblefs.Mem {
+	return c.members[i].disk.CrashClone(pebblefs.Crash{})
 }
 
 // reboot loses the rollback counters of stopped nodes, as a reboot does.

@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -21,6 +20,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // unchecked returns a map's file as release 0.1.0 printed it, with some replacements.
@@ -45,7 +45,7 @@ func replaced(t *testing.T) (c *cluster, decided *topology.Map) {
 	c.settle(1, 2, 3)
 	c.stop(0, 3)
 	c.reboot(3)
-	c.setDisk(3, vfs.NewCrashableMem())
+	c.setDisk(3, pebblefs.NewCrashableMem())
 	return c, c.members[1].Map()
 }
 
@@ -133,7 +133,7 @@ func TestWithEveryDiskLostFilesThatAgreeAreNotBelieved(t *testing.T) {
 	c, decided := replaced(t)
 	c.stop(1, 2)
 	for i := 1; i <= 3; i++ {
-		c.setDisk(i, vfs.NewCrashableMem())
+		c.setDisk(i, pebblefs.NewCrashableMem())
 		c.members[i].file = decided
 	}
 	c.start(1, 2, 3)

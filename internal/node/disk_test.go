@@ -10,15 +10,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // beforeEachCall has each call to a node's disk ask fault first, from its next start.
 func (c *cluster) beforeEachCall(i int, fault func(errorfs.Op) error) {
-	c.members[i].fs = errorfs.Wrap(c.members[i].fs, errorfs.InjectorFunc(fault))
+	c.members[i].fs = pebblefs.Inject(c.members[i].fs, errorfs.InjectorFunc(fault))
 }
 
 func TestANodeStopsThoughItsDiskHangs(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // gauge waits until a series has a value at each of the nodes.
@@ -47,7 +47,7 @@ func TestRebootedNodesWaitForTheFifthSayWhyAndGoOnAfterEachCure(t *testing.T) {
 	for name, cure := range map[string]func(*cluster){
 		"the fifth returns": func(c *cluster) { c.start(4) },
 		"it starts on an empty disk": func(c *cluster) {
-			c.setDisk(4, vfs.NewCrashableMem())
+			c.setDisk(4, pebblefs.NewCrashableMem())
 			c.start(4)
 		},
 		"three are vouched for": func(c *cluster) {
@@ -117,7 +117,7 @@ func TestHungDisksCountAsNoVotersAnywhere(t *testing.T) {
 // noRoom is a disk that is full.
 type noRoom struct{ vfs.FS }
 
-func (noRoom) Create(string, vfs.DiskWriteCategory) (vfs.File, error) { return nil, syscall.ENOSPC }
+func (noRoom) Create(string) (vfs.File, error) { return nil, syscall.ENOSPC }
 
 func TestNodesThatRestartOnFullDisksCountAsNoVotersAnywhere(t *testing.T) {
 	c := startCluster(t, 5, 4)
@@ -140,7 +140,7 @@ func TestAVouchIsAdvisedAtTheNewHolderOfARebootedNodesSeat(t *testing.T) {
 	c := stopAfterTheClaim(t)
 	c.stop(0, 1)
 	c.reboot(0)
-	c.setDisk(1, vfs.NewCrashableMem())
+	c.setDisk(1, pebblefs.NewCrashableMem())
 	c.start(0, 1, 3)
 	newHolder, _ := c.members[3].Map().NodeNamed("n3")
 	c.refuses(2, read("fresh"), "verdict node vouch --endpoints "+newHolder.Address+" --also n0")

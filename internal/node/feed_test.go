@@ -12,8 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
@@ -21,6 +19,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/feed"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // consumer is a watcher that takes updates only when the test says so.
@@ -137,7 +136,7 @@ func TestAFeedGoesOnAtAnyNodeWithoutTheReplicasThatItHasRead(t *testing.T) {
 
 	c.decide(2, "a/missed", 100)
 	c.stop(c.all()...)
-	c.setDisk(1, vfs.NewCrashableMem())
+	c.setDisk(1, pebblefs.NewCrashableMem())
 	c.start(1, 2, 3, 4, 5, 6)
 	c.decide(3, "a/later", 100)
 	c.holdsNoVotes(1) // or its log would name the old decisions as it copies them
@@ -294,7 +293,7 @@ func TestAFeedWithOneNewDiskInABareMajoritySaysWhyItWaitsAndThenScans(t *testing
 	w.stop()
 	c.decide(0, "missed", 20)
 	c.stop(2)
-	c.setDisk(2, vfs.NewCrashableMem())
+	c.setDisk(2, pebblefs.NewCrashableMem())
 	c.start(2)
 	c.holdsNoVotes(2)
 	c.stop(1)

@@ -7,9 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/lab/heavy"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // pacedDisk takes time for each byte of its logs. On a simulated clock it stands for a processor that large values fill,
@@ -19,13 +18,13 @@ type pacedDisk struct {
 	perSecond *atomic.Int64 // bytes, or 0 for no limit
 }
 
-func (d pacedDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := d.FS.Create(name, category)
+func (d pacedDisk) Create(name string) (vfs.File, error) {
+	f, err := d.FS.Create(name)
 	return d.pace(name, f), err
 }
 
-func (d pacedDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
-	f, err := d.FS.OpenReadWrite(name, category, opts...)
+func (d pacedDisk) OpenReadWrite(name string) (vfs.File, error) {
+	f, err := d.FS.OpenReadWrite(name)
 	return d.pace(name, f), err
 }
 

@@ -10,16 +10,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // beforeSync calls f before each sync of the node's log, and fails it if f does.
 func (c *cluster) beforeSync(i int, f func() error) {
 	m := c.members[i]
-	m.fs = errorfs.Wrap(m.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	m.fs = pebblefs.Inject(m.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && strings.HasSuffix(op.Path, ".log") {
 			return f()
 		}
@@ -129,7 +129,7 @@ func TestNoReplyPrecedesItsFlush(t *testing.T) {
 
 		var mu sync.Mutex
 		var confirmed []string
-		var disks []*vfs.MemFS
+		var disks []*pebblefs.Mem
 		each(fmt.Sprint("cut-", cut, "/"), 300, func(slot string) {
 			result := c.insist(len(slot)%5, propose(slot, "first", slot))
 			mu.Lock()

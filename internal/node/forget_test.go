@@ -8,11 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 func TestAnOperatorVouchesForARebootedDisk(t *testing.T) {
@@ -34,12 +33,12 @@ func TestAMajorityThatBootedOnceWithoutItsVolumesGoesOnAfterAReboot(t *testing.T
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			c := startCluster(t, size, 4)
 			c.decide(0, "slot/", 50)
-			majority, volumes := c.all()[size/2:], map[int]*vfs.MemFS{}
+			majority, volumes := c.all()[size/2:], map[int]*pebblefs.Mem{}
 			c.stop(majority...)
 			c.reboot(majority...)
 			for _, i := range majority {
 				volumes[i] = c.members[i].disk
-				c.setDisk(i, vfs.NewCrashableMem())
+				c.setDisk(i, pebblefs.NewCrashableMem())
 			}
 			c.start(majority...)
 			for _, i := range c.all() {
@@ -62,8 +61,8 @@ func TestWithAllFiveUpNobodyIsToldToStartAnother(t *testing.T) {
 	c.decide(0, "slot/", 50)
 	c.stop(c.all()...)
 	c.reboot(c.all()...)
-	c.setDisk(3, vfs.NewCrashableMem())
-	c.setDisk(4, vfs.NewCrashableMem())
+	c.setDisk(3, pebblefs.NewCrashableMem())
+	c.setDisk(4, pebblefs.NewCrashableMem())
 	c.start(c.all()...)
 	c.refuses(0, read("fresh"), "too many others were lost to tell. If that disk is certainly current")
 }
@@ -87,7 +86,7 @@ func TestThreeLostDisksWaitForAnOperator(t *testing.T) {
 	c.holds(200, 0, 1)
 	for _, i := range []int{2, 3, 4} {
 		c.stop(i)
-		c.setDisk(i, vfs.NewCrashableMem())
+		c.setDisk(i, pebblefs.NewCrashableMem())
 	}
 	c.start(2, 3, 4)
 	c.refuses(0, propose("fresh", "key", "value"), "verdict recover")
@@ -124,7 +123,7 @@ func TestTwoRolledBackMachinesWaitForTheSlowNodeThatHoldsWhatTheyForgot(t *testi
 	c.start(c.all()...)
 	c.ready(c.all()...)
 	c.stop(3, 4)
-	old := []*vfs.MemFS{c.snapshot(0), c.snapshot(1)}
+	old := []*pebblefs.Mem{c.snapshot(0), c.snapshot(1)}
 	c.decide(0, "slot/", 50)
 	c.holds(50, 2)
 	c.stop(0, 1)
@@ -150,7 +149,7 @@ func TestOneRollbackCounterKeepsEmptyDisksFromFormingTheGroupAnew(t *testing.T) 
 	c.stop(c.all()...)
 	c.reboot(0, 1, 2, 3)
 	for _, i := range c.all() {
-		c.setDisk(i, vfs.NewCrashableMem())
+		c.setDisk(i, pebblefs.NewCrashableMem())
 	}
 	c.start(c.all()...)
 	c.keepsRefusing(0, "slot/1")
@@ -280,7 +279,7 @@ func TestADiskThatForgotDoesNotVoteUntilItHasCaughtUp(t *testing.T) {
 			t.Run(disk+" disk, mark "+mark, func(t *testing.T) {
 				c := startCluster(t, 5, 4)
 				c.stop(1, 2)
-				returned := vfs.NewCrashableMem()
+				returned := pebblefs.NewCrashableMem()
 				if disk == "old" {
 					returned = c.snapshot(0)
 				}

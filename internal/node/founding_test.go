@@ -6,10 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/diagnosis"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // split returns the nodes of the first group, and the others.
@@ -28,7 +27,7 @@ func TestAGroupWhoseDisksWereAllEmptiedDoesNotFormAgainBesideOtherNodes(t *testi
 	c.stop(emptied...)
 	c.reboot(emptied...)
 	for _, i := range emptied {
-		c.setDisk(i, vfs.NewCrashableMem())
+		c.setDisk(i, pebblefs.NewCrashableMem())
 	}
 	c.start(emptied...)
 

@@ -4,10 +4,9 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node/diagnosis"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // claimInSecret has n3 claim the seat of n0, and stops it. The others lose power before they can flush the claim.
@@ -21,7 +20,7 @@ func claimInSecret(t *testing.T) *cluster {
 	c.grant(0)
 	c.follow(2, 0, 1, 2)
 	c.holds(2, 0, 1, 2) // the map's own slot
-	var disks []*vfs.MemFS
+	var disks []*pebblefs.Mem
 	func() {
 		for _, stall := range stalls {
 			defer stall()()

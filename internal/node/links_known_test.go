@@ -13,6 +13,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/known"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // In a lasting overload a call may take twice its usual time, and 200 ms on top.
@@ -72,7 +73,7 @@ func TestKnownIssueARestartBesideSlowDisksCostsAnAnswer(t *testing.T) {
 	defer slow.Store(false)
 	c.stop(0, 1, 2)
 	for _, i := range majority {
-		c.members[i].fs = errorfs.Wrap(c.members[i].fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		c.members[i].fs = pebblefs.Inject(c.members[i].fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileSyncData && slow.Load() {
 				time.Sleep(250 * time.Millisecond)
 			}

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 const (
@@ -154,7 +154,7 @@ func (w *wired) catchUp(slots, size int, slowDown func(), within time.Duration) 
 	}
 	time.Sleep(time.Second)
 	w.stop(4)
-	w.setDisk(4, vfs.NewMem())
+	w.setDisk(4, pebblefs.NewMem())
 	slowDown()
 	before, began := w.cards[4].in.carried.Load(), time.Now()
 	for w.start(4); w.members[4].Replicas().Ready() != nil; time.Sleep(time.Second / 2) {
@@ -232,7 +232,7 @@ func TestACatchUpLeavesASourceWhoseReadsAreSlow(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		w.stop(0, 4)
 		var impaired atomic.Bool
-		w.members[0].fs = errorfs.Wrap(w.members[0].fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		w.members[0].fs = pebblefs.Inject(w.members[0].fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") && impaired.Load() {
 				time.Sleep(80 * time.Millisecond)
 			}
@@ -242,7 +242,7 @@ func TestACatchUpLeavesASourceWhoseReadsAreSlow(t *testing.T) {
 		w.ready(0)
 		impaired.Store(true)
 
-		w.setDisk(4, vfs.NewMem())
+		w.setDisk(4, pebblefs.NewMem())
 		for i := 1; i < 4; i++ {
 			w.cuts.Store([2]int{i, 4}, true) // so that the fetch begins at the slow one, as it would at the nearest
 		}

@@ -8,12 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // list pages through every group at a node, trying again as an export does.
@@ -146,7 +145,7 @@ func TestAListingDoesNotCountADiskThatForgot(t *testing.T) {
 	c.stop(1, 2)
 	c.decide(0, "missed/", 10)
 	c.stop(0, 3, 4)
-	c.setDisk(0, vfs.NewCrashableMem())
+	c.setDisk(0, pebblefs.NewCrashableMem())
 	c.start(0, 1, 2)
 	c.eventually(func() error {
 		listing, err := c.members[1].Records().List(t.Context(), node.Range{})

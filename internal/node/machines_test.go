@@ -10,12 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // useSpare starts a node on a spare machine with an empty disk. The result stops it, and puts the first machine back.
@@ -152,7 +151,7 @@ func TestTwoRolledBackMachinesCopyTheLastHolderThoughItIsBehind(t *testing.T) {
 	prefix := strings.Repeat("s", 400) // so much that a catch-up could end before the copy does
 	c := startUnstamped(t, 5, 64)
 	c.stop(3, 4)
-	old, clone := []*vfs.MemFS{c.snapshot(0), c.snapshot(1)}, c.snapshot(2)
+	old, clone := []*pebblefs.Mem{c.snapshot(0), c.snapshot(1)}, c.snapshot(2)
 	c.decide(2, prefix, slots)
 	c.stop(0, 1, 2)
 	// A clone of the third machine claims its seats, and never votes. The original is then behind, though it lacks nothing.
@@ -196,7 +195,7 @@ func TestOfTwoMachinesThatRunAsOneNodeOneGivesWay(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	second, err := node.Start(node.Config{Map: c.layout, Name: "n0", Dir: "/data", PeerListener: listener, FS: roomy{vfs.NewMem()}, CounterDir: t.TempDir()})
+	second, err := node.Start(node.Config{Map: c.layout, Name: "n0", Dir: "/data", PeerListener: listener, FS: roomy{pebblefs.NewMem()}, CounterDir: t.TempDir()})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -14,8 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/moves"
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -27,6 +25,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node/members"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/transport/peer"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // newNode describes one more machine, which is no member yet.
@@ -39,7 +38,7 @@ func (c *cluster) newNode() topology.Node {
 	i := len(c.members)
 	c.members = append(c.members, &member{counterDir: c.t.TempDir()})
 	c.t.Cleanup(func() { c.stop(i) })
-	c.setDisk(i, vfs.NewCrashableMem())
+	c.setDisk(i, pebblefs.NewCrashableMem())
 	return topology.Node{Name: "n" + strconv.Itoa(i), Address: ports.Addr()}
 }
 
@@ -208,8 +207,8 @@ func TestAGroupDoesNotFormAnewAroundASeatThatIsChangingHands(t *testing.T) {
 	c.members[3].file = c.members[0].Map()
 	c.stop(0, 1, 2)
 	c.reboot(1, 2)
-	c.setDisk(1, vfs.NewCrashableMem())
-	c.setDisk(2, vfs.NewCrashableMem())
+	c.setDisk(1, pebblefs.NewCrashableMem())
+	c.setDisk(2, pebblefs.NewCrashableMem())
 	c.start(1, 2, 3)
 	for range 4 {
 		if got := c.do(1, propose("s0", "rival", "other")); got.Outcome != node.Unavailable {
@@ -225,7 +224,7 @@ func TestANewHolderAdvisesNoRecoveryWhileTheOldHolderIsUp(t *testing.T) {
 	c.grant(0)
 	c.holds(22, 0) // the other two could have decided without it
 	c.stop(1, 2)
-	c.setDisk(1, vfs.NewCrashableMem())
+	c.setDisk(1, pebblefs.NewCrashableMem())
 	c.start(1)
 	c.join(3, 0)
 	c.holds(22, 1, 3) // with the map's own slot
@@ -274,7 +273,7 @@ func TestAWipedNodeWithItsFirstClusterFileFindsItsPresentSeats(t *testing.T) {
 	c.decide(0, "s", 200)
 	c.changeUntil(0, topology.Change{Remove: "n6"}, done)
 	c.stop(6, 1)
-	c.setDisk(1, vfs.NewCrashableMem())
+	c.setDisk(1, pebblefs.NewCrashableMem())
 	c.start(1)
 	c.settle(0, 1, 2, 3, 4, 5) // moves that even out the load can outlast the removal
 	c.stop(2, 3)

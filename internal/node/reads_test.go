@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // badReads is a fault that strikes each read of one node's tables, while it is on.
@@ -25,7 +26,7 @@ type badReads struct {
 func (c *cluster) restartWithBadReads(i int, fault func() error) *badReads {
 	bad, m := new(badReads), c.members[i]
 	c.stop(i)
-	m.fs = errorfs.Wrap(m.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	m.fs = pebblefs.Inject(m.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind != errorfs.OpFileReadAt || !strings.HasSuffix(op.Path, ".sst") || !bad.on.Load() {
 			return nil
 		}

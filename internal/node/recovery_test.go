@@ -8,8 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -17,6 +15,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/recovery"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 func (c *cluster) stoppedStore(i int) store.Options {
@@ -63,7 +62,7 @@ func (c *cluster) recover(choices recovery.Choices, nodes ...int) *recovery.Repo
 func (c *cluster) emptyDisks(nodes ...int) {
 	c.stop(nodes...)
 	for _, i := range nodes {
-		c.setDisk(i, vfs.NewCrashableMem())
+		c.setDisk(i, pebblefs.NewCrashableMem())
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -21,6 +20,8 @@ import (
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/transport/stream"
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // advance brings a prefix to a stage in every group, at the given nodes.
@@ -187,7 +188,7 @@ func TestASealThatWasUnderWayDoesNotOvertakeTheImportAfterARecovery(t *testing.T
 			}
 		}
 		for _, i := range append(lost, both...) {
-			w.setDisk(i, vfs.NewCrashableMem())
+			w.setDisk(i, pebblefs.NewCrashableMem())
 		}
 		w.recover(recovery.Choices{SealLater: true}, w.all()...)
 		w.start(w.all()...)

@@ -4,9 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/lab/heavy"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 func (c *cluster) copied(nodes ...int) (records int64) {
@@ -59,7 +58,7 @@ func restartARefill(t *testing.T, slots uint64, bitsPerSecond int64) {
 			t.Fatal(got)
 		}
 		w.stop(2)
-		w.setDisk(2, vfs.NewMem())
+		w.setDisk(2, pebblefs.NewMem())
 		w.cards[2].in.bitsPerSecond.Store(bitsPerSecond)
 		w.start(2)
 		time.Sleep(20 * time.Second)
@@ -91,7 +90,7 @@ func TestARefillEndsAtAnotherSourceIfItsOwnStops(t *testing.T) {
 		const slots = 8000
 		w.decide(0, "a name that makes the records long enough to fill several pieces/", slots)
 		w.stop(4)
-		w.setDisk(4, vfs.NewMem())
+		w.setDisk(4, pebblefs.NewMem())
 		w.cards[4].in.bitsPerSecond.Store(20 * mbit)
 		var sent [4]int64
 		for i := range sent {

@@ -7,13 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/diagnosis"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // decidesInTime checks that a node gets a new decision within the time of promise 4, with no operator.
@@ -212,6 +211,6 @@ func TestANewHoldersTrustIsNoWordForTheOldOne(t *testing.T) {
 
 func (c *cluster) wipe(nodes ...int) {
 	for _, i := range nodes {
-		c.setDisk(i, vfs.NewCrashableMem())
+		c.setDisk(i, pebblefs.NewCrashableMem())
 	}
 }

@@ -5,9 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // shares offers some new slots, and returns the part of them that each node has proposed in runs, and their sum.
@@ -105,7 +104,7 @@ func TestNoSeatIsPassedOverBeforeEveryMemberIsUpgraded(t *testing.T) {
 		w.layout.Level = 4
 		for i := range w.members {
 			w.members[i] = &member{counterDir: t.TempDir()}
-			w.setDisk(i, vfs.NewMem())
+			w.setDisk(i, pebblefs.NewMem())
 		}
 		w.start(w.all()...)
 		w.ready(w.all()...)

@@ -8,13 +8,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/diagnosis"
 	"github.com/verdict-project/verdict/internal/node/upkeep"
 	"github.com/verdict-project/verdict/internal/recovery"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 func idsOf(nodes []int) (ids []uint32) {
@@ -109,7 +108,7 @@ func TestSnapshotsOfDrainedMachinesAreGoodOnlyOnce(t *testing.T) {
 	c.stop(2)
 	c.drain(3, 4)
 	c.stop(3, 4)
-	snapshots := map[int]*vfs.MemFS{3: c.snapshot(3), 4: c.snapshot(4)}
+	snapshots := map[int]*pebblefs.Mem{3: c.snapshot(3), 4: c.snapshot(4)}
 	c.reboot(3, 4)
 	c.start(3, 4)
 	c.ready(0, 1, 3, 4)
@@ -185,7 +184,7 @@ func TestTwoSnapshotsFromBeforeAVouchForADrainedNodeDecideNothingAgain(t *testin
 	c := startUnstamped(t, 5, 1)
 	c.drain(3, 4)
 	c.stop(1, 2, 3, 4)
-	snapshots := map[int]*vfs.MemFS{3: c.snapshot(3), 4: c.snapshot(4)}
+	snapshots := map[int]*pebblefs.Mem{3: c.snapshot(3), 4: c.snapshot(4)}
 	c.reboot(3, 4)
 	c.start(3, 4)
 	for _, i := range []int{3, 4} {

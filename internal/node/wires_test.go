@@ -16,12 +16,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // wired is a cluster of real nodes on a simulated clock, each behind a network card of limited speed. The processor
@@ -100,7 +100,7 @@ func onLongWires(t *testing.T, size, groups int, distance time.Duration, story f
 func (w *wired) newNode() topology.Node {
 	i := len(w.members)
 	w.members = append(w.members, &member{counterDir: w.t.TempDir()})
-	w.setDisk(i, vfs.NewMem())
+	w.setDisk(i, pebblefs.NewMem())
 	return topology.Node{Name: fmt.Sprint("n", i), Address: fmt.Sprintf("10.0.0.%d:7400", i+1)}
 }
 

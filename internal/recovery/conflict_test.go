@@ -4,15 +4,14 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 func TestADecisionInDamagedFilesDoesNotMeetAnotherQuietly(t *testing.T) {
-	m := newMachine(t, vfs.NewMem(), 1)
+	m := newMachine(t, pebblefs.NewMem(), 1)
 	m.spoil("MANIFEST")
 	s, err := m.open(m.layout) // which sets the damaged files aside
 	must(t, err)

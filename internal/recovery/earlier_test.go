@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -14,6 +12,7 @@ import (
 	"github.com/verdict-project/verdict/internal/recovery"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/stream"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // hold gives the machine new records, and the seals of sealedLogs.
@@ -48,7 +47,7 @@ func (m *machine) record(slot string) (record paxos.Record, stage seal.Stage) {
 
 // recoveredWithoutANote returns a machine as release 0.2.0 recovered it: neither the file nor a record says so.
 func recoveredWithoutANote(t *testing.T) *machine {
-	m := newMachine(t, vfs.NewMem(), 1)
+	m := newMachine(t, pebblefs.NewMem(), 1)
 	plan, next := m.plan()
 	must(t, m.apply(plan))
 	m.layout, next.Restore.Recovery = next, ""

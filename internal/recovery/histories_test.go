@@ -4,8 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -13,6 +11,7 @@ import (
 	"github.com/verdict-project/verdict/internal/recovery"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/stream"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 func mapOf(t *testing.T, plan *recovery.Plan) *topology.Map {
@@ -22,10 +21,12 @@ func mapOf(t *testing.T, plan *recovery.Plan) *topology.Map {
 }
 
 // neighbour returns another machine of the cluster, with an empty disk.
-func (m *machine) neighbour() *machine { return &machine{m.t, m.layout, vfs.NewMem(), m.t.TempDir()} }
+func (m *machine) neighbour() *machine {
+	return &machine{m.t, m.layout, pebblefs.NewMem(), m.t.TempDir()}
+}
 
 func TestAnEmptyNodeThatStartedBeforeApplyIsStillEmpty(t *testing.T) {
-	a := newMachine(t, vfs.NewMem(), 1)
+	a := newMachine(t, pebblefs.NewMem(), 1)
 	b := a.neighbour()
 	first, newer := a.plan()
 	b.run(first, "b", func(*replica.Header) {})
@@ -41,7 +42,7 @@ func TestAnEmptyNodeThatStartedBeforeApplyIsStillEmpty(t *testing.T) {
 }
 
 func TestNoRefusalGivesUpADirectoryWithRecords(t *testing.T) {
-	a := newMachine(t, vfs.NewMem(), 1)
+	a := newMachine(t, pebblefs.NewMem(), 1)
 	b, c := a.neighbour(), a.neighbour()
 	abandoned, _, err := recovery.NewPlan(a.layout, []*recovery.Survey{b.survey("b"), c.survey("c")}, recovery.Choices{})
 	must(t, err)
@@ -56,7 +57,7 @@ func TestNoRefusalGivesUpADirectoryWithRecords(t *testing.T) {
 }
 
 func TestTheSealsOfAnAbandonedPlanVoidNothingThatTheNextBringsBack(t *testing.T) {
-	b := newMachine(t, vfs.NewMem(), 1)
+	b := newMachine(t, pebblefs.NewMem(), 1)
 	sealed := b.emptySurvey("c")
 	sealed.Sealed = []stream.Span{{Span: seal.Prefix("slot/")}}
 	found := b.survey("b")

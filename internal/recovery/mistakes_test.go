@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -16,6 +14,7 @@ import (
 	"github.com/verdict-project/verdict/internal/recovery"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/stopped"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // database returns the name of the live database.
@@ -45,8 +44,8 @@ func (m *machine) run(plan *recovery.Plan, name string, change func(*replica.Hea
 }
 
 func TestNodesThatStartedOnAnAbandonedPlanJoinAnotherUnlessTwoHistoriesWouldMix(t *testing.T) {
-	a := newMachine(t, vfs.NewMem(), 1)
-	b, c := &machine{t, a.layout, vfs.NewMem(), t.TempDir()}, &machine{t, a.layout, vfs.NewMem(), t.TempDir()}
+	a := newMachine(t, pebblefs.NewMem(), 1)
+	b, c := &machine{t, a.layout, pebblefs.NewMem(), t.TempDir()}, &machine{t, a.layout, pebblefs.NewMem(), t.TempDir()}
 	abandoned, _, err := recovery.NewPlan(a.layout, []*recovery.Survey{b.survey("b"), c.survey("c")}, recovery.Choices{})
 	must(t, err)
 	for name, m := range map[string]*machine{"b": b, "c": c} {
@@ -73,7 +72,7 @@ func TestNodesThatStartedOnAnAbandonedPlanJoinAnotherUnlessTwoHistoriesWouldMix(
 	refused(t, err, "may have voted in group 0 without the records of a")
 
 	// A further plan replaces the header that showed the vote.
-	fresh := &machine{t, a.layout, vfs.NewMem(), t.TempDir()}
+	fresh := &machine{t, a.layout, pebblefs.NewMem(), t.TempDir()}
 	fresh.restart()
 	further, _, err := recovery.NewPlan(a.layout, []*recovery.Survey{fresh.survey("a"), b.survey("b")}, recovery.Choices{})
 	must(t, err)
@@ -98,8 +97,8 @@ func TestNodesThatStartedOnAnAbandonedPlanJoinAnotherUnlessTwoHistoriesWouldMix(
 }
 
 func TestAReplicaThatHasCopiedPartOfAnAbandonedHistoryIsNotMixedWithTheOldOne(t *testing.T) {
-	a := newMachine(t, vfs.NewMem(), 1)
-	b, c := &machine{t, a.layout, vfs.NewMem(), t.TempDir()}, &machine{t, a.layout, vfs.NewMem(), t.TempDir()}
+	a := newMachine(t, pebblefs.NewMem(), 1)
+	b, c := &machine{t, a.layout, pebblefs.NewMem(), t.TempDir()}, &machine{t, a.layout, pebblefs.NewMem(), t.TempDir()}
 	abandoned, _, err := recovery.NewPlan(a.layout, []*recovery.Survey{b.survey("b"), c.survey("c")}, recovery.Choices{})
 	must(t, err)
 	_, err = abandoned.Apply(ctx, "c", c.options())
@@ -128,8 +127,8 @@ func TestAReplicaThatHasCopiedPartOfAnAbandonedHistoryIsNotMixedWithTheOldOne(t 
 }
 
 func TestALearnerUnderAnAbandonedPlanIsNotMixedWithTheOldHistory(t *testing.T) {
-	a := newMachine(t, vfs.NewMem(), 1)
-	b, c := &machine{t, a.layout, vfs.NewMem(), t.TempDir()}, &machine{t, a.layout, vfs.NewMem(), t.TempDir()}
+	a := newMachine(t, pebblefs.NewMem(), 1)
+	b, c := &machine{t, a.layout, pebblefs.NewMem(), t.TempDir()}, &machine{t, a.layout, pebblefs.NewMem(), t.TempDir()}
 	abandoned, _, err := recovery.NewPlan(a.layout, []*recovery.Survey{b.survey("b"), c.survey("c")}, recovery.Choices{})
 	must(t, err)
 	_, err = abandoned.Apply(ctx, "c", c.options())
@@ -143,7 +142,7 @@ func TestALearnerUnderAnAbandonedPlanIsNotMixedWithTheOldHistory(t *testing.T) {
 
 func TestAPlanIsNotAppliedWithoutTheDamagedFilesThatItCountedOn(t *testing.T) {
 	for _, part := range []string{"MANIFEST", ".sst"} {
-		m := newMachine(t, vfs.NewMem(), 1)
+		m := newMachine(t, pebblefs.NewMem(), 1)
 		m.spoil(part)
 		plan, next := m.plan()
 		path := "/data/" + m.database()
@@ -156,7 +155,7 @@ func TestAPlanIsNotAppliedWithoutTheDamagedFilesThatItCountedOn(t *testing.T) {
 }
 
 func TestDataThatWasRestoredOneLevelTooDeepIsNotTakenForEmpty(t *testing.T) {
-	m := newMachine(t, vfs.NewMem(), 1)
+	m := newMachine(t, pebblefs.NewMem(), 1)
 	name := m.database()
 	must(t, errors.Join(m.disk.MkdirAll("/data/backup", 0o700), m.disk.Rename("/data/"+name, "/data/backup/"+name)))
 	_, err := recovery.Take(ctx, "a", m.options())
@@ -164,7 +163,7 @@ func TestDataThatWasRestoredOneLevelTooDeepIsNotTakenForEmpty(t *testing.T) {
 }
 
 func TestAPlanKeepsTheChosenOfTwoIdentitiesThatWonWithOneKeyAndValue(t *testing.T) {
-	m := newMachine(t, vfs.NewMem(), 1)
+	m := newMachine(t, pebblefs.NewMem(), 1)
 	win := func(owner string) paxos.Record {
 		return paxos.Decision(paxos.Proposal{Owner: owner, Key: "7", Value: "capture"})
 	}
@@ -184,10 +183,10 @@ func TestAPlanKeepsTheChosenOfTwoIdentitiesThatWonWithOneKeyAndValue(t *testing.
 
 // The counters of the new id, which would show that the plan has been applied, went back with the machine.
 func TestAMachineThatIsPutBackWholeAndTakesItsPlanAgainIsNotCurrent(t *testing.T) {
-	disk := vfs.NewCrashableMem()
+	disk := pebblefs.NewCrashableMem()
 	m := newMachine(t, disk, 1)
 	plan, next := m.plan()
-	snapshot := disk.CrashClone(vfs.CrashCloneCfg{})
+	snapshot := disk.CrashClone(pebblefs.Crash{})
 	must(t, m.apply(plan))
 	m.resume(plan, "a", replica.Write{Slot: "later", Now: paxos.Decision(paxos.Proposal{Key: "k", Value: "v"})})
 	expect := func(want replica.Standing) {

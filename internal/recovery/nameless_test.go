@@ -7,18 +7,17 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/recovery"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // Nodes a and c have decided a slot, and b has not heard. Then c loses its disk, and the vote in a's log is damaged beyond what parity mends.
 func TestAPlanReportsADecisionWhoseVoteIsDamaged(t *testing.T) {
-	disk := vfs.NewCrashableMem()
+	disk := pebblefs.NewCrashableMem()
 	m := newMachine(t, disk, 1)
 	s, err := m.open(m.layout)
 	must(t, err)
@@ -32,7 +31,7 @@ func TestAPlanReportsADecisionWhoseVoteIsDamaged(t *testing.T) {
 	for _, writes := range [][]replica.Write{{{Slot: "paid", Now: vote}}, decisions} {
 		must(t, s.Commit([]store.Update{{Group: s.Group(0), Batch: replica.Batch{Writes: writes}}}))
 	}
-	m.disk, m.counters = disk.CrashClone(vfs.CrashCloneCfg{}), t.TempDir()
+	m.disk, m.counters = disk.CrashClone(pebblefs.Crash{}), t.TempDir()
 	must(t, s.Close())
 	m.spoilText(proposal.Value)
 
@@ -59,7 +58,7 @@ func (m *machine) spoilText(text string) {
 			content, err := failstop.ReadFile(m.disk, path)
 			must(m.t, err)
 			if at := bytes.Index(content, []byte(text)); at >= 0 {
-				file, err := m.disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+				file, err := m.disk.OpenReadWrite(path)
 				must(m.t, err)
 				_, err = file.WriteAt(make([]byte, len(text)), int64(at))
 				must(m.t, errors.Join(err, file.Sync(), file.Close()))

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -21,6 +19,7 @@ import (
 	"github.com/verdict-project/verdict/internal/recovery"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/stream"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 func voteFor(value string, ballot paxos.Ballot) paxos.Record {
@@ -175,7 +174,7 @@ func (m *machine) planSealed() (*recovery.Plan, *topology.Map) {
 }
 
 func TestABridgeInALogOfOnceReplacesNoRealRecord(t *testing.T) {
-	m := newMachine(t, vfs.NewMem(), 1)
+	m := newMachine(t, pebblefs.NewMem(), 1)
 	s, err := m.open(m.layout)
 	must(t, err)
 	log := replica.Batch{Writes: []replica.Write{
@@ -200,7 +199,7 @@ func TestABridgeInALogOfOnceReplacesNoRealRecord(t *testing.T) {
 
 // withALoneHighSlot returns a machine that holds the highest slot of a log of once, and no other of that log.
 func withALoneHighSlot(t *testing.T, value string) *machine {
-	m := newMachine(t, vfs.NewMem(), 1)
+	m := newMachine(t, pebblefs.NewMem(), 1)
 	s, err := m.open(m.layout)
 	must(t, err)
 	lone := replica.Batch{Writes: []replica.Write{{Slot: "x/once/999999", Now: paxos.Decision(paxos.Proposal{Key: "k", Value: value})}}}
@@ -263,7 +262,7 @@ func TestABridgeCopiesTheVoteThatWillWinEvenIntoAGroupOfWhichNothingIsLeft(t *te
 }
 
 func TestAPlanBridgesALogWhoseLastSlotIsRetiredWithoutItsValue(t *testing.T) {
-	m := newMachine(t, vfs.NewMem(), 1)
+	m := newMachine(t, pebblefs.NewMem(), 1)
 	b := m.emptySurvey("b")
 	b.Sealed, b.LogEnds = sealedLogs, recovery.Records{"x/once/17": decided("once/2 result")} // as from a disk that missed the retirement
 	b.LogEnds["pay/once/16"], b.LogEnds["open/once/16"] = decided("once/2 claim"), decided("once/2 claim")

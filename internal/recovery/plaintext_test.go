@@ -3,12 +3,11 @@ package recovery_test
 import (
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/recovery"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 func TestARecoveryKeepsTheNoteThatItsClusterHasRunWithoutTLS(t *testing.T) {
@@ -22,7 +21,7 @@ func TestARecoveryKeepsTheNoteThatItsClusterHasRunWithoutTLS(t *testing.T) {
 		},
 	} {
 		t.Run(where, func(t *testing.T) {
-			a := newMachine(t, vfs.NewMem(), 1)
+			a := newMachine(t, pebblefs.NewMem(), 1)
 			a.inspect(a.layout, func(db *store.Store) { must(t, note(db)) })
 			b := a.neighbour()
 			plan, _, err := recovery.NewPlan(a.layout, []*recovery.Survey{a.survey("a"), b.survey("b")}, recovery.Choices{})

@@ -15,7 +15,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -25,6 +24,8 @@ import (
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/stopped"
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // These tests follow one directory through a recovery. Those of whole clusters are in internal/node.
@@ -94,7 +95,7 @@ func (m *machine) survey(name string) *recovery.Survey {
 }
 
 func (m *machine) emptySurvey(name string) *recovery.Survey {
-	return (&machine{t: m.t, disk: vfs.NewMem()}).survey(name)
+	return (&machine{t: m.t, disk: pebblefs.NewMem()}).survey(name)
 }
 
 func (m *machine) plan() (*recovery.Plan, *topology.Map) {
@@ -133,7 +134,7 @@ func (m *machine) spoil(part string) {
 		must(m.t, err)
 		for _, name := range names {
 			if strings.Contains(name, part) && !strings.HasPrefix(name, "marker.") {
-				file, err := m.disk.OpenReadWrite("/data/"+dir+"/"+name, vfs.WriteCategoryUnspecified)
+				file, err := m.disk.OpenReadWrite("/data/" + dir + "/" + name)
 				must(m.t, err)
 				_, err = file.WriteAt(bytes.Repeat([]byte{0xff}, 8), 0)
 				must(m.t, errors.Join(err, file.Sync(), file.Close()))
@@ -143,10 +144,10 @@ func (m *machine) spoil(part string) {
 }
 
 func TestASurveyLeavesTheOldClusterAsItWas(t *testing.T) {
-	disk := vfs.NewCrashableMem()
+	disk := pebblefs.NewCrashableMem()
 	m := newMachine(t, disk, 1)
 	backup := *m
-	backup.disk = disk.CrashClone(vfs.CrashCloneCfg{})
+	backup.disk = disk.CrashClone(pebblefs.Crash{})
 	m.restart()
 	if first, second := m.survey("a").State, m.survey("a").State; first != second || first.Standing != replica.Current {
 		t.Errorf("two surveys find %+v and %+v", first, second)
@@ -166,24 +167,24 @@ func TestARecoveryThatIsCutOffAtAnyWriteIsFinishedByTheNext(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			disk := vfs.NewCrashableMem()
+			disk := pebblefs.NewCrashableMem()
 			m := newMachine(t, disk, 1)
 			harm(m)
 			plan, next := m.plan()
 
 			var mu sync.Mutex
 			var crashes []*machine
-			m.disk = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			m.disk = pebblefs.Inject(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if op.Kind != errorfs.OpFileSync && op.Kind != errorfs.OpFileSyncData && op.Kind != errorfs.OpRename {
 					return nil
 				}
 				mu.Lock()
 				defer mu.Unlock()
 				// A kill keeps what was not synced, and a loss of power does not.
-				left := disk.CrashClone(vfs.CrashCloneCfg{})
+				left := disk.CrashClone(pebblefs.Crash{})
 				if len(crashes)%2 == 1 {
-					left = vfs.NewMem()
-					if _, err := vfs.Clone(disk, left, "/data", "/data"); err != nil {
+					left = pebblefs.NewMem()
+					if _, err := pebblefs.Clone(disk, left, "/data", "/data"); err != nil {
 						return err
 					}
 				}
@@ -228,9 +229,9 @@ func TestAPlanIsAppliedOnlyToTheDiskAsItWasSurveyed(t *testing.T) {
 		"has changed since its survey":           (*machine).restart,
 		"has been damaged since its survey":      func(m *machine) { m.spoil("MANIFEST") },
 		"has other damaged files":                func(m *machine) { m.spoil("MANIFEST"); m.restart() },
-		"is not the directory that was surveyed": func(m *machine) { m.disk = vfs.NewMem() },
+		"is not the directory that was surveyed": func(m *machine) { m.disk = pebblefs.NewMem() },
 	} {
-		m := newMachine(t, vfs.NewMem(), 1)
+		m := newMachine(t, pebblefs.NewMem(), 1)
 		plan, _ := m.plan()
 		change(m)
 		refused(t, m.apply(plan), why)
@@ -238,10 +239,10 @@ func TestAPlanIsAppliedOnlyToTheDiskAsItWasSurveyed(t *testing.T) {
 }
 
 func TestAPlanIsNotAppliedAgainToASnapshotFromBeforeIt(t *testing.T) {
-	disk := vfs.NewCrashableMem()
+	disk := pebblefs.NewCrashableMem()
 	m := newMachine(t, disk, 1)
 	plan, next := m.plan()
-	snapshot := disk.CrashClone(vfs.CrashCloneCfg{})
+	snapshot := disk.CrashClone(pebblefs.Crash{})
 	must(t, m.apply(plan))
 	m.expectAll(next)
 	if applied, err := plan.Apply(ctx, "a", m.options()); applied || err != nil {
@@ -252,7 +253,7 @@ func TestAPlanIsNotAppliedAgainToASnapshotFromBeforeIt(t *testing.T) {
 }
 
 func TestACopyIsRecoveredOnlyIfItWasSurveyedItself(t *testing.T) {
-	m := newMachine(t, vfs.NewMem(), 1)
+	m := newMachine(t, pebblefs.NewMem(), 1)
 	original, moved, backup := m.options(), m.options(), m.options()
 	for _, opts := range []*store.Options{&original, &moved, &backup} {
 		opts.FS, opts.Dir, opts.Cluster, opts.Node, opts.NodeName = vfs.Default, t.TempDir(), m.layout.Cluster, 1, "a"
@@ -260,7 +261,7 @@ func TestACopyIsRecoveredOnlyIfItWasSurveyedItself(t *testing.T) {
 	if evidence.Identify(vfs.Default, original.Dir) == evidence.Unidentified {
 		t.Skip("this file system cannot tell files from their copies")
 	}
-	_, err := vfs.Clone(m.disk, vfs.Default, "/data", original.Dir)
+	_, err := pebblefs.Clone(m.disk, vfs.Default, "/data", original.Dir)
 	must(t, err)
 	s, err := store.Open(original) // which records the identity of the real files
 	must(t, err)
@@ -283,7 +284,7 @@ func TestACopyIsRecoveredOnlyIfItWasSurveyedItself(t *testing.T) {
 }
 
 func TestAnAbandonedPlanIsFollowedByAnother(t *testing.T) {
-	m := newMachine(t, vfs.NewMem(), 1)
+	m := newMachine(t, pebblefs.NewMem(), 1)
 	abandoned, _ := m.plan()
 	must(t, m.apply(abandoned))
 	plan, next := m.plan()
@@ -303,12 +304,12 @@ func TestAnAbandonedPlanIsFollowedByAnother(t *testing.T) {
 
 func TestAFileThatCannotBeReadIsNotTakenForEmpty(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m := newMachine(t, vfs.NewMem(), 1)
+		m := newMachine(t, pebblefs.NewMem(), 1)
 		m.spoil("MANIFEST")
 		m.restart()
 		plan, next := m.plan()
 		sound := m.disk
-		m.disk = errorfs.Wrap(sound, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		m.disk = pebblefs.Inject(sound, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) && strings.Contains(op.Path, ".store-") {
 				return &fs.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
 			}
@@ -325,7 +326,7 @@ func TestAFileThatCannotBeReadIsNotTakenForEmpty(t *testing.T) {
 
 func TestLargeValuesAreSalvagedInSeveralCommits(t *testing.T) {
 	commits := func(valueBytes int) (count int) {
-		m := newMachine(t, vfs.NewMem(), valueBytes)
+		m := newMachine(t, pebblefs.NewMem(), valueBytes)
 		m.spoil("MANIFEST")
 		plan, next := m.plan()
 		must(t, m.apply(plan))
@@ -340,14 +341,14 @@ func TestLargeValuesAreSalvagedInSeveralCommits(t *testing.T) {
 }
 
 func TestSurveysThatDoNotFitGiveNoPlan(t *testing.T) {
-	m := newMachine(t, vfs.NewMem(), 1)
+	m := newMachine(t, pebblefs.NewMem(), 1)
 	a, b := m.survey("a"), m.emptySurvey("b")
 	for why, surveys := range map[string][]*recovery.Survey{
 		"Add those of b, c":                   {a},
 		"two surveys of node a":               {a, b, m.emptySurvey("a")},
 		"surveyed as node c is that of":       {m.survey("c"), b},
 		"add --address a-old=HOST:PORT":       {m.survey("a-old"), b, m.emptySurvey("a")},
-		"the directory of a belongs to clust": {newMachine(t, vfs.NewMem(), 1).survey("a"), b},
+		"the directory of a belongs to clust": {newMachine(t, pebblefs.NewMem(), 1).survey("a"), b},
 	} {
 		_, _, err := recovery.NewPlan(m.layout, surveys, recovery.Choices{})
 		refused(t, err, why)
@@ -373,7 +374,7 @@ func TestSurveysThatDoNotFitGiveNoPlan(t *testing.T) {
 }
 
 func TestAPlanThatWasEditedOrCutShortIsRefused(t *testing.T) {
-	m := newMachine(t, vfs.NewMem(), 1)
+	m := newMachine(t, pebblefs.NewMem(), 1)
 	plan, _ := m.plan()
 	var file, survey strings.Builder
 	must(t, errors.Join(recovery.Encode(&file, plan), recovery.Encode(&survey, m.survey("a"))))

@@ -7,20 +7,19 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/recovery"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 func TestAGroupThatHasLostAllItsDisksGetsTheMarkersOfTheOthers(t *testing.T) {
 	for _, damaged := range []bool{false, true} {
 		layout, _, err := topology.New([]topology.Node{{Name: "a", Address: "a:1"}, {Name: "b", Address: "b:1"}, {Name: "c", Address: "c:1"}}, 2)
 		must(t, err)
-		m := &machine{t, layout, vfs.NewMem(), t.TempDir()}
+		m := &machine{t, layout, pebblefs.NewMem(), t.TempDir()}
 		s, err := m.open(layout)
 		must(t, err)
 		batch := replica.Batch{Header: &replica.Header{Joined: true, Epoch: replica.Epoch{{Holder: 1}, {Holder: 2}, {Holder: 3}}}}

@@ -14,8 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -23,6 +21,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }

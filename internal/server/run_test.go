@@ -7,10 +7,11 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/server"
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // refusesToRun checks that m says why it will not start.
@@ -50,7 +51,7 @@ func TestNoClientIsKeptWaitingWhileTheStoreOpens(t *testing.T) {
 	t.Parallel()
 	a := layOut(t)[0]
 	var firstAccess sync.Once
-	a.cfg.Node.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error {
+	a.cfg.Node.FS = pebblefs.Inject(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error {
 		firstAccess.Do(func() {
 			if conn, err := net.Dial("tcp", a.addr); err == nil {
 				conn.Close()
@@ -68,7 +69,7 @@ func TestANodeServesEvenIfItsDiskAnswersNothingAtAll(t *testing.T) {
 	a := layOut(t)[0]
 	mended := make(chan struct{})
 	defer close(mended)
-	a.cfg.Node.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error { <-mended; return nil }))
+	a.cfg.Node.FS = pebblefs.Inject(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error { <-mended; return nil }))
 	a.start()
 	a.get("/readyz").isProblem(503, "not-ready")
 	if got := a.get("/livez").StatusCode; got != 200 {

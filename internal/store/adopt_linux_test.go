@@ -8,8 +8,10 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // These use the real file system, since the one in memory has no inodes and no links.
@@ -31,7 +33,7 @@ func realNode(t *testing.T, dir string) *node {
 func (n *node) restart(paths []string) (flushed []string) {
 	var mu sync.Mutex
 	n.wrap = func(vfs.FS) vfs.FS {
-		return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		return pebblefs.Inject(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			mu.Lock()
 			defer mu.Unlock()
 			path := op.Path

@@ -8,20 +8,20 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // copyFrom stops the node and gives it a new disk with a copy of its directory. Like cp, it flushes nothing.
-func (n *node) copyFrom(disk *vfs.MemFS) *node {
+func (n *node) copyFrom(disk *pebblefs.Mem) *node {
 	n.t.Helper()
 	n.stop()
-	n.disk = vfs.NewCrashableMem()
-	_, err := vfs.Clone(disk, n.disk, dataDir, dataDir)
+	n.disk = pebblefs.NewCrashableMem()
+	_, err := pebblefs.Clone(disk, n.disk, dataDir, dataDir)
 	must(n.t, err)
 	return n
 }
@@ -32,9 +32,9 @@ func TestAnOldCopyThatNobodyFlushedSurvivesALossOfPowerOnceItIsOpened(t *testing
 	n.decide(10, 11)
 	n.stop()
 
-	n.disk = vfs.NewCrashableMem()
+	n.disk = pebblefs.NewCrashableMem()
 	must(t, store.MakeDir(n.disk, dataDir))
-	_, err := vfs.Clone(old, n.disk, dataDir, dataDir) // like cp, it flushes nothing
+	_, err := pebblefs.Clone(old, n.disk, dataDir, dataDir) // like cp, it flushes nothing
 	must(t, err)
 	n.open().join(0)
 
@@ -120,7 +120,7 @@ func TestLogsThatWereOverwrittenInPlaceDoNotComeBack(t *testing.T) {
 	for _, log := range n.logs() {
 		restored := n.readFile(log)
 		n.writeFile(log, laterLog(t))
-		file, err := n.disk.OpenReadWrite(log, vfs.WriteCategoryUnspecified)
+		file, err := n.disk.OpenReadWrite(log)
 		must(t, err)
 		_, err = file.Write(slices.Concat(restored, make([]byte, len(n.readFile(log)))))
 		must(t, err)

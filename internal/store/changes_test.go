@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // pull copies group 0 from source to n, and returns the cursor and the number of entries sent.
@@ -296,7 +296,7 @@ func TestWhoeverReachesTheEndOfACopyHoldsEverything(t *testing.T) {
 	counterDirs := []string{t.TempDir(), t.TempDir(), t.TempDir()}
 	rapid.Check(t, func(t *rapid.T) {
 		type backup struct {
-			disk *vfs.MemFS
+			disk *pebblefs.Mem
 			modelled
 		}
 		var nodes [3]*modelled

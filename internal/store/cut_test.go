@@ -13,13 +13,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 func marking(g *store.Group, stage seal.Stage, span seal.Span) store.Update {
@@ -116,11 +116,11 @@ func TestAnErasureGoesOnAfterALossOfPowerAtAnyWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n, held := withMixedRecords(t, func(string) bool { return true })
 		var cutting atomic.Bool
-		disks := make(chan *vfs.MemFS, 1000)
+		disks := make(chan *pebblefs.Mem, 1000)
 		disk := n.crash().disk
 		n.inject(func(op errorfs.Op) error {
 			if cutting.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-				disks <- disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: len(disks) % 3 * 50, RNG: rand.New(rand.NewPCG(uint64(len(disks)), 0))})
+				disks <- disk.CrashClone(pebblefs.Crash{UnsyncedDataPercent: len(disks) % 3 * 50, RNG: rand.New(rand.NewPCG(uint64(len(disks)), 0))})
 			}
 			return nil
 		}).open()

@@ -7,13 +7,12 @@ import (
 	"io"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/frame"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // Directory is a data directory, and the options for a store in it.
@@ -85,7 +84,7 @@ func (d *Directory) erasedFrom(path string) (erased *seal.Markers) {
 
 // noteOwnLineage is made durable by the lineage's first commit. Like any failure, one here is left in the fuse.
 func (s *Store) noteOwnLineage() {
-	note, _ := s.fuse.Create(s.fuse.PathJoin(s.path, fmt.Sprintf(datadir.LineageNote, s.position.Lineage)), vfs.WriteCategoryUnspecified)
+	note, _ := s.fuse.Create(s.fuse.PathJoin(s.path, fmt.Sprintf(datadir.LineageNote, s.position.Lineage)))
 	_ = note.Close()
 }
 

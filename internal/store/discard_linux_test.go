@@ -10,12 +10,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // tightDisk is the real one, except that the blocks of a machine's tables may take only so many bytes.
@@ -60,7 +61,7 @@ func fullMachine(t *testing.T) (*machine, *tightDisk) {
 		t.Skip("this file system may not free a part of a file")
 	}
 	disk := &tightDisk{dir: m.opts.Dir}
-	disk.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	disk.FS = pebblefs.Inject(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if limit := disk.limit.Load(); op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst") && limit > 0 && disk.used() > limit {
 			return syscall.ENOSPC
 		}

@@ -10,12 +10,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 func TestABookmarkIsRefusedAfterAKillThatFollowsACutAndAShipment(t *testing.T) {
@@ -55,10 +56,10 @@ func TestANodeThatHasDiscardedItsLastSeatKeepsNoRecord(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			n := newNodeIn(t, t.TempDir())
 			var discarding atomic.Bool
-			var atSecondCommit *vfs.MemFS
+			var atSecondCommit *pebblefs.Mem
 			commits := 0
 			n.wrap = func(disk vfs.FS) vfs.FS {
-				return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				return pebblefs.Inject(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 					if discarding.Load() && op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") {
 						if commits++; commits == 2 {
 							atSecondCommit = n.backup()

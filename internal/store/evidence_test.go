@@ -5,10 +5,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // workingNode has joined group 0 and decided ten slots.
@@ -56,7 +55,7 @@ func TestAnEmptyDirectoryIsBehindIfTheNodeRanBefore(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := workingNode(t)
 			meanwhile(n)
-			n.swap(vfs.NewCrashableMem()).open().expectEvidence(0, replica.Behind)
+			n.swap(pebblefs.NewCrashableMem()).open().expectEvidence(0, replica.Behind)
 		})
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/changelog"
@@ -17,9 +16,11 @@ import (
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/format4"
+	"github.com/verdict-project/verdict/internal/store/format4/pebbledb"
 	"github.com/verdict-project/verdict/internal/store/runs"
-	"github.com/verdict-project/verdict/internal/store/tables"
 	"github.com/verdict-project/verdict/internal/store/wal"
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // CloseAsFormat4 leaves what the store holds as an earlier release would have, if that was killed. Without an identity
@@ -27,8 +28,8 @@ import (
 func (s *Store) CloseAsFormat4(identity bool) error {
 	disk := s.dir.FS
 	db, err := pebble.Open(s.path, &pebble.Options{
-		FS: disk, FormatMajorVersion: pebble.FormatValueSeparation, DisableWAL: true, MemTableSize: 64 << 20,
-		Merger: format4.TallyMerger, Logger: quietLogger{pebble.DefaultLogger}, TargetFileSizes: [7]int64{16 << 20},
+		FS: pebblefs.For(disk), FormatMajorVersion: pebble.FormatValueSeparation, DisableWAL: true, MemTableSize: 64 << 20,
+		Merger: pebbledb.TallyMerger, Logger: quietLogger{pebble.DefaultLogger}, TargetFileSizes: [7]int64{16 << 20},
 	})
 	if err != nil {
 		return err
@@ -93,19 +94,19 @@ func writeBlockLists(disk vfs.FS, dir string) error {
 
 func writeBlockList(disk vfs.FS, path string) error {
 	content, unread := failstop.ReadFile(disk, path)
-	opts := &pebble.Options{Merger: format4.TallyMerger}
+	opts := &pebble.Options{Merger: pebbledb.TallyMerger}
 	opts.EnsureDefaults()
 	table, err := sstable.NewMemReader(content, opts.MakeReaderOptions())
 	if err != nil {
 		return errors.Join(unread, err)
 	}
-	blocks, unread := tables.DataBlocks(table)
+	blocks, unread := pebbledb.DataBlocks(table)
 	var list []byte
 	for _, b := range append(blocks, block.Handle{}) {
 		list = wire.AppendWord(wire.AppendWord(list, b.Offset), b.Length)
 		list = wire.AppendWord(list, xxhash.Sum64(list[len(list)-2*8:]))
 	}
-	file, err := disk.Create(tables.BlockListOf(path), vfs.WriteCategoryUnspecified)
+	file, err := disk.Create(datadir.BlockListOf(path))
 	if err == nil {
 		_, err = file.Write(list)
 		err = errors.Join(err, file.Close())
@@ -114,7 +115,7 @@ func writeBlockList(disk vfs.FS, path string) error {
 }
 
 // ScanTable visits what a salvage reads of a table of format 4.
-var ScanTable = tables.Scan
+var ScanTable = format4.Pebble.ScanTable
 
 // BlockListOf returns the path of such a table's list of blocks.
-var BlockListOf = tables.BlockListOf
+var BlockListOf = datadir.BlockListOf

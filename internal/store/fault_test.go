@@ -15,18 +15,19 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"pgregory.net/rapid"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // inject has each operation on the disk ask fault first, from the next Open.
 func (n *node) inject(fault func(errorfs.Op) error) *node {
-	n.wrap = func(fs vfs.FS) vfs.FS { return errorfs.Wrap(fs, errorfs.InjectorFunc(fault)) }
+	n.wrap = func(fs vfs.FS) vfs.FS { return pebblefs.Inject(fs, errorfs.InjectorFunc(fault)) }
 	return n
 }
 
@@ -100,7 +101,7 @@ func liveWithOneFailedWrite(t *testing.T, nth int32, failure error) (reached boo
 		_ = n.MergeTables()
 	}
 	n.wrap = nil
-	n.swap(n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(uint64(nth), 0))}))
+	n.swap(n.disk.CrashClone(pebblefs.Crash{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(uint64(nth), 0))}))
 	reached = writes.Load() >= nth
 	n.open().expectEvidence(0, replica.Current)
 	if got := n.Group(0).Count(); got < uint64(confirmed) || got%500 != 0 {
@@ -306,7 +307,7 @@ func TestADiskThatLacksAConfirmedWriteIsNeverCurrent(t *testing.T) {
 			must(t, err)
 		}
 		reboot()
-		disks := []*vfs.MemFS{n.backup()}
+		disks := []*pebblefs.Mem{n.backup()}
 		confirmed, attempts, blameless := 0, 0, true
 		t.Repeat(map[string]func(*rapid.T){
 			"live": func(t *rapid.T) {
@@ -426,8 +427,8 @@ type flakyDisk struct {
 	fails func() bool
 }
 
-func (d flakyDisk) Open(path string, opts ...vfs.OpenOption) (vfs.File, error) {
-	file, err := d.FS.Open(path, opts...)
+func (d flakyDisk) Open(path string) (vfs.File, error) {
+	file, err := d.FS.Open(path)
 	return flakyFile{file, d.fails}, err
 }
 

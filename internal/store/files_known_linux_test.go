@@ -8,11 +8,12 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/known"
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 func isACopyAfterALossOfPower(t *testing.T, script string) (behind bool) {
@@ -58,7 +59,7 @@ func TestKnownIssueALossOfPowerOnBtrfsCondemnsAStoreWithoutTripwires(t *testing.
 	m.stop()
 	m.sh("rm -r live/*")
 	m.wrap = func(vfs.FS) vfs.FS { // release 0.2.0 laid none
-		return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		return pebblefs.Inject(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFilePreallocate && strings.HasSuffix(op.Path, ".log") {
 				return errors.ErrUnsupported
 			}

@@ -14,11 +14,12 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // recordedNode returns a stopped node with the files that a release left when it was killed.
@@ -71,7 +72,7 @@ func TestAConversionSurvivesAKillOrALossOfPowerAtEachOfItsWrites(t *testing.T) {
 						return nil
 					}).tryOpen() != nil
 					n.wrap = nil
-					n.swap(n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: rand.New(rand.NewPCG(uint64(nth), 0))}))
+					n.swap(n.disk.CrashClone(pebblefs.Crash{UnsyncedDataPercent: kept, RNG: rand.New(rand.NewPCG(uint64(nth), 0))}))
 					if names, _ := n.disk.List(dataDir); len(slices.DeleteFunc(names, func(name string) bool { return name == "verdict.lock" })) == 2 {
 						// This disk can keep half of a rename. The old name would be set aside, as a backup is.
 						must(t, n.disk.RemoveAll(dataDir+"/"+min(names[0], names[1])))

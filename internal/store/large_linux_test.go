@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/procfs"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -18,6 +17,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // randomSlot is the i-th slot of a large store: a random name of 40 bytes, a key of 16 and a value of 34.

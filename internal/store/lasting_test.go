@@ -10,11 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/evidence"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // lastingNode is a workingNode with a lasting counter. Its files cannot be told from copies.
@@ -31,7 +30,7 @@ func TestAnEmptyDirectoryIsBehindAfterARebootThatEndedTheRollbackCounter(t *test
 	for _, dir := range []string{dataDir, "/mistyped"} {
 		n := lastingNode(t)
 		n.opts.Dir, n.opts.CounterDir = dir, t.TempDir()
-		n.swap(vfs.NewCrashableMem()).open().expectEvidence(0, replica.Behind)
+		n.swap(pebblefs.NewCrashableMem()).open().expectEvidence(0, replica.Behind)
 	}
 }
 
@@ -86,7 +85,7 @@ func TestANodeRunsWithAnyOneOfItsStateDirectoriesButNotWithNone(t *testing.T) {
 	n.join(0)
 	n.crash().open().expectEvidence(0, replica.Current)
 	n.opts.CounterDir = t.TempDir()
-	n.swap(vfs.NewCrashableMem()).open().expectEvidence(0, replica.Behind)
+	n.swap(pebblefs.NewCrashableMem()).open().expectEvidence(0, replica.Behind)
 }
 
 func TestThereIsAStateDirectoryWithOrWithoutAHome(t *testing.T) {
@@ -108,7 +107,7 @@ func TestThereIsAStateDirectoryWithOrWithoutAHome(t *testing.T) {
 }
 
 // boot starts the node on a disk after a reboot, which has ended its rollback counter.
-func (n *node) boot(t *testing.T, disk *vfs.MemFS) *node {
+func (n *node) boot(t *testing.T, disk *pebblefs.Mem) *node {
 	n.opts.CounterDir = t.TempDir()
 	return n.swap(disk).open()
 }
@@ -127,7 +126,7 @@ const manyStarts = 70
 func TestAnOldDiskIsBehindOnceAnotherHasVotedAtItsPath(t *testing.T) {
 	n := lastingNode(t).work()
 	old := n.backup()
-	n.boot(t, vfs.NewCrashableMem()).join(0)
+	n.boot(t, pebblefs.NewCrashableMem()).join(0)
 	current := n.backup()
 	n.boot(t, old).expectEvidence(0, replica.Behind)
 	n.boot(t, n.backup()).expectEvidence(0, replica.Behind)
@@ -142,12 +141,12 @@ func TestStartsThatNeverVoteLeaveTheLastVoterInTheLastingCounter(t *testing.T) {
 		current := n.backup()
 
 		n.opts.Dir = dir
-		n.boot(t, vfs.NewCrashableMem()).work()
+		n.boot(t, pebblefs.NewCrashableMem()).work()
 		n.boot(t, n.backup()).expectEvidence(0, replica.Behind)
 		n.opts.Dir = dataDir
-		n.boot(t, vfs.NewCrashableMem())
+		n.boot(t, pebblefs.NewCrashableMem())
 		n.boot(t, old).expectEvidence(0, replica.Behind)
-		n.boot(t, vfs.NewCrashableMem()).work()
+		n.boot(t, pebblefs.NewCrashableMem()).work()
 		n.boot(t, current).expectEvidence(0, replica.Unknown)
 	}
 }
@@ -156,7 +155,7 @@ func TestTheLastingCounterNamesAVoterBeforeItCanVote(t *testing.T) {
 	n := lastingNode(t).work()
 	old := n.backup()
 	paths, _ := filepath.Glob(n.opts.StateDirs[0] + "/*")
-	n.boot(t, vfs.NewCrashableMem()).decide(0, 1) // so that a write in the background would have to pause
+	n.boot(t, pebblefs.NewCrashableMem()).decide(0, 1) // so that a write in the background would have to pause
 	n.join(0)
 	atVote, err := os.ReadFile(paths[0])
 	must(t, err)
@@ -172,7 +171,7 @@ func TestADiskThatWasReplacedWhileOneLastingCounterWasOutOfSightIsNotBehindAgain
 	n.open().join(0)
 	old := n.work().backup()
 	n.opts.StateDirs = both[1:]
-	n.boot(t, vfs.NewCrashableMem()).join(0)
+	n.boot(t, pebblefs.NewCrashableMem()).join(0)
 	current := n.backup()
 	n.opts.StateDirs = both
 	n.boot(t, old).expectEvidence(0, replica.Behind)
@@ -272,7 +271,7 @@ func TestADiskThatReplacesAnotherDoesNotOpenUntilALastingCounterCanBeWritten(t *
 	for _, reboot := range []bool{false, true} {
 		n := lastingNode(t)
 		old := n.backup()
-		if n.swap(vfs.NewCrashableMem()); reboot {
+		if n.swap(pebblefs.NewCrashableMem()); reboot {
 			n.opts.CounterDir = t.TempDir() // so nothing tells the next start from a first one
 		}
 		unblock := n.blockState()
@@ -290,7 +289,7 @@ func TestAStartThatIsRefusedForWantOfALastingCounterLeavesTheRealDiskCurrent(t *
 	n.stop()
 	real, unblock := n.disk, n.blockState()
 	n.expectNoLastingCounter(n.tryOpen())
-	n.expectNoLastingCounter(n.swap(vfs.NewCrashableMem()).tryOpen())
+	n.expectNoLastingCounter(n.swap(pebblefs.NewCrashableMem()).tryOpen())
 	unblock()
 	n.swap(real).open().expectEvidence(0, replica.Current)
 }
@@ -306,7 +305,7 @@ func TestADiskThatWasRefusedForWantOfALastingCounterIsStillBehindAfterAReboot(t 
 }
 
 func TestADiskDoesNotComeToVoteUnlessTheLastingCounterSaysSo(t *testing.T) {
-	n := lastingNode(t).boot(t, vfs.NewCrashableMem())
+	n := lastingNode(t).boot(t, pebblefs.NewCrashableMem())
 	unblock := n.blockState()
 	n.expectNoLastingCounter(n.Commit([]store.Update{{Group: n.Group(0), Batch: replica.Batch{Header: &replica.Header{Joined: true}}}}))
 	n.stop()

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -15,6 +14,8 @@ import (
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/iblt"
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 func TestACheckpointHoldsNoCopyOfTheSumsOfItsGroups(t *testing.T) {
@@ -73,7 +74,7 @@ func TestAManifestHasTheSumsOfItsCheckpointThoughWritesAndACutFollow(t *testing.
 func openBeforeEachManifest(t *testing.T, do func()) *node {
 	n := newNodeIn(t, t.TempDir())
 	n.wrap = func(disk vfs.FS) vfs.FS {
-		return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		return pebblefs.Inject(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, datadir.ManifestName+failstop.NextSuffix) {
 				do()
 			}

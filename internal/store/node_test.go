@@ -8,11 +8,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // failer is what testing.T and rapid.T have in common.
@@ -26,7 +26,7 @@ type failer interface {
 type node struct {
 	*store.Store
 	t    failer
-	disk *vfs.MemFS
+	disk *pebblefs.Mem
 	wrap func(vfs.FS) vfs.FS // puts faults between the store and the disk
 	opts store.Options
 }
@@ -36,7 +36,7 @@ const dataDir = "/var/data"
 func newNode(t *testing.T) *node { return newNodeIn(t, t.TempDir()).open() }
 
 func newNodeIn(t failer, counterDir string) *node {
-	n := &node{t: t, disk: vfs.NewCrashableMem(), opts: store.Options{
+	n := &node{t: t, disk: pebblefs.NewCrashableMem(), opts: store.Options{
 		Dir: dataDir, Cluster: [16]byte{1}, Node: 1, NodeName: "a",
 		CounterDir: counterDir, Logger: slog.New(slog.DiscardHandler),
 	}}
@@ -77,13 +77,13 @@ func (n *node) stop() {
 }
 
 // backup returns what a power loss would leave of the disk now.
-func (n *node) backup() *vfs.MemFS { return n.disk.CrashClone(vfs.CrashCloneCfg{}) }
+func (n *node) backup() *pebblefs.Mem { return n.disk.CrashClone(pebblefs.Crash{}) }
 
 // swap stops the node and gives it a copy of disk.
-func (n *node) swap(disk *vfs.MemFS) *node {
+func (n *node) swap(disk *pebblefs.Mem) *node {
 	n.t.Helper()
 	n.stop()
-	n.disk = disk.CrashClone(vfs.CrashCloneCfg{})
+	n.disk = disk.CrashClone(pebblefs.Crash{})
 	return n
 }
 
@@ -199,7 +199,7 @@ func (n *node) readFile(path string) []byte {
 func (n *node) writeFile(path string, b []byte) {
 	n.t.Helper()
 	must(n.t, n.disk.MkdirAll(n.disk.PathDir(path), 0o700))
-	f, err := n.disk.Create(path, vfs.WriteCategoryUnspecified)
+	f, err := n.disk.Create(path)
 	must(n.t, err)
 	_, err = f.Write(slices.Clone(b))
 	must(n.t, err)

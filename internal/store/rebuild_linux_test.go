@@ -9,11 +9,12 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // atOnce runs a script so that the store does not look half-way.
@@ -53,7 +54,7 @@ func TestAStoreThatIsDeletedDuringACheckpointIsSaved(t *testing.T) {
 			m := newMachine(t, t.TempDir())
 			m.stop()
 			m.wrap = func(vfs.FS) vfs.FS {
-				return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) (err error) {
+				return pebblefs.Inject(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) (err error) {
 					if op.Kind == c.kind && strings.HasSuffix(op.Path, c.file) && armed.Swap(false) {
 						paths, _ := filepath.Glob(m.opts.Dir + c.deleted)
 						for _, path := range paths {

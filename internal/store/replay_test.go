@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // The power fails just before each sync, and keeps some of the blocks that were not synced.
@@ -22,7 +22,7 @@ func TestAPowerLossAtAnySyncKeepsEveryConfirmedCommitAndNoPartOfAnother(t *testi
 	t.Parallel()
 	const commits, slots = 30, 100
 	type loss struct {
-		disk      *vfs.MemFS
+		disk      *pebblefs.Mem
 		confirmed uint64
 	}
 	var confirmed, seed atomic.Uint64
@@ -31,7 +31,7 @@ func TestAPowerLossAtAnySyncKeepsEveryConfirmedCommitAndNoPartOfAnother(t *testi
 	n.inject(func(op errorfs.Op) error {
 		if before := confirmed.Load(); isSync(op) && before > 0 {
 			chance := rand.New(rand.NewPCG(seed.Add(1), 0))
-			losses <- loss{n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 70, RNG: chance}), before}
+			losses <- loss{n.disk.CrashClone(pebblefs.Crash{UnsyncedDataPercent: 70, RNG: chance}), before}
 		}
 		return nil
 	}).open().join(0)
@@ -200,14 +200,14 @@ func TestACleanStopLeavesNoDecisionOnlyInALog(t *testing.T) {
 // Any of these commits outgrows its log, and the power fails before each sync.
 func TestALogThatWasGrowingWhenThePowerFailedIsNotDamaged(t *testing.T) {
 	var mu sync.Mutex
-	var disks []*vfs.MemFS
+	var disks []*pebblefs.Mem
 	n := newNodeIn(t, t.TempDir())
 	n.inject(func(op errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
 		for i := 0; isSync(op) && strings.HasSuffix(op.Path, ".log") && i < 3; i++ {
 			chance := rand.New(rand.NewPCG(uint64(len(disks)), 0))
-			disks = append(disks, n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: chance}))
+			disks = append(disks, n.disk.CrashClone(pebblefs.Crash{UnsyncedDataPercent: 50, RNG: chance}))
 		}
 		return nil
 	}).open().join(0)

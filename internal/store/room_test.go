@@ -9,10 +9,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/datadir"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // tablesFS is a disk of 10 GiB of which only the tables take room. It is roomy until size is set.

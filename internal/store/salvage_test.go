@@ -12,12 +12,12 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // tableOf returns a table of format 4 with a decision of each of the values, in order of their slots, and its list of blocks.
@@ -218,8 +218,8 @@ type badSectors struct {
 	from, to int64
 }
 
-func (d badSectors) Open(path string, opts ...vfs.OpenOption) (vfs.File, error) {
-	file, err := d.FS.Open(path, opts...)
+func (d badSectors) Open(path string) (vfs.File, error) {
+	file, err := d.FS.Open(path)
 	if err == nil && strings.Contains(path, "damaged-") && strings.HasSuffix(path, d.name) && d.from < d.to {
 		file = badFile{file, d.from, d.to}
 	}

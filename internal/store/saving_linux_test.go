@@ -10,11 +10,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/fallback"
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 func TestAStopWaitsForADeletedStore(t *testing.T) {
@@ -98,7 +99,7 @@ func expectFreed(t *testing.T, script, deleted, written string) {
 	m := newMachine(t, t.TempDir())
 	m.stop()
 	m.wrap = func(vfs.FS) vfs.FS {
-		return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		return pebblefs.Inject(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind != errorfs.OpFileWrite || !strings.Contains(op.Path, written) || !armed.Load() || looked.Swap(true) {
 				return nil
 			}
@@ -143,7 +144,7 @@ func TestASaveWaitsForRoom(t *testing.T) {
 			m := newMachine(t, t.TempDir())
 			m.stop()
 			m.wrap = func(vfs.FS) vfs.FS {
-				return fullForAWhile{errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				return fullForAWhile{pebblefs.Inject(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 					if op.Kind == errorfs.OpFileWrite && looks.Load() > 0 {
 						return syscall.ENOSPC
 					}
@@ -165,7 +166,7 @@ func TestAStoreThatIsDeletedDuringItsLastCheckpointIsSaved(t *testing.T) {
 	m := newMachine(t, t.TempDir())
 	m.stop()
 	m.wrap = func(vfs.FS) vfs.FS {
-		return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		return pebblefs.Inject(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, "MANIFEST.next") && armed.Swap(false) {
 				return os.RemoveAll(m.opts.Dir)
 			}

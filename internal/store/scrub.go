@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/background"
 	"github.com/verdict-project/verdict/internal/store/datadir"
@@ -17,6 +15,7 @@ import (
 	"github.com/verdict-project/verdict/internal/store/iblt"
 	"github.com/verdict-project/verdict/internal/store/runs"
 	"github.com/verdict-project/verdict/internal/store/wal"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 const (

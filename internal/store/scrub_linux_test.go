@@ -10,11 +10,10 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // flipInPlace flips a bit wherever a file holds some bytes.
@@ -101,13 +100,13 @@ func (d *weakDisk) wrap(name string, file vfs.File, err error) (vfs.File, error)
 	return weakFile{file, d, info}, nil
 }
 
-func (d *weakDisk) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	file, err := d.FS.Open(name, opts...)
+func (d *weakDisk) Open(name string) (vfs.File, error) {
+	file, err := d.FS.Open(name)
 	return d.wrap(name, file, err)
 }
 
-func (d *weakDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
-	file, err := d.FS.OpenReadWrite(name, category, opts...)
+func (d *weakDisk) OpenReadWrite(name string) (vfs.File, error) {
+	file, err := d.FS.OpenReadWrite(name)
 	return d.wrap(name, file, err)
 }
 

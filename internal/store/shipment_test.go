@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -19,6 +18,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // shipper is an aged node that ships its records in about ten pieces.
@@ -187,7 +187,7 @@ func TestALossOfPowerLeavesEachShippedTableWholeOrAbsent(t *testing.T) {
 				cursor, confirmed = next, n.Group(0).Count()
 			}
 		}
-		left := n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(uint64(nth), 0))})
+		left := n.disk.CrashClone(pebblefs.Crash{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(uint64(nth), 0))})
 		armed.Store(false)
 		n.swap(left).open().expectEvidence(0, replica.Current)
 		count := n.Group(0).Count()

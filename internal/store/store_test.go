@@ -7,11 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 func TestWhatWasCommittedSurvivesAPowerLoss(t *testing.T) {

@@ -10,13 +10,14 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/wal"
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // onTruncationMarks runs a test in which the progress file keeps its name, if the file system shows every truncation.
@@ -45,7 +46,7 @@ func (m *machine) rebooted() *machine {
 // reopenWith puts faults between the store and the real disk.
 func (m *machine) reopenWith(fault errorfs.InjectorFunc) {
 	m.stop()
-	m.wrap = func(vfs.FS) vfs.FS { return errorfs.Wrap(vfs.Default, fault) }
+	m.wrap = func(vfs.FS) vfs.FS { return pebblefs.Inject(vfs.Default, fault) }
 	m.open()
 }
 
@@ -151,7 +152,7 @@ func TestALogThatFindsNoRoomToGrowIsNoCopy(t *testing.T) {
 			m := onVolume(t, mkfs)
 			m.reopenWith(func(op errorfs.Op) error {
 				if op.Kind == errorfs.OpGetDiskUsage {
-					return vfs.ErrUnsupported // as if the disk filled just after each look
+					return errors.ErrUnsupported // as if the disk filled just after each look
 				}
 				return nil
 			})

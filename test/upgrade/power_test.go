@@ -12,19 +12,21 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
+	_ "github.com/verdict-project/verdict/internal/store/format4/pebbledb"
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // inMemory returns a disk that holds the data of node b, all of it synced.
-func (c *cluster) inMemory() *vfs.MemFS {
-	disk := vfs.NewCrashableMem()
-	_, err := vfs.Clone(vfs.Default, disk, c.path("b/data"), "/data", vfs.CloneSync)
+func (c *cluster) inMemory() *pebblefs.Mem {
+	disk := pebblefs.NewCrashableMem()
+	_, err := pebblefs.Clone(vfs.Default, disk, c.path("b/data"), "/data", pebblefs.CloneSync)
 	c.check(err)
 	root, err := disk.OpenDir("/")
 	c.check(err)
@@ -70,14 +72,14 @@ func TestPowerMayFailAtAnyWriteOfAConversion(t *testing.T) {
 		c := unpack(t, fixture)
 		disk, random := c.inMemory(), rand.New(rand.NewPCG(1, 2))
 		var mu sync.Mutex
-		outages := map[string]*vfs.MemFS{} // by the directory that has the counter as it was then
-		want := c.contents(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) (err error) {
+		outages := map[string]*pebblefs.Mem{} // by the directory that has the counter as it was then
+		want := c.contents(pebblefs.Inject(disk, errorfs.InjectorFunc(func(op errorfs.Op) (err error) {
 			mu.Lock()
 			defer mu.Unlock()
 			for unsynced := 0; unsynced <= 100 && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && err == nil; unsynced += 50 {
 				counters := c.path(fmt.Sprint("counter-", len(outages)))
 				err = os.CopyFS(counters, os.DirFS(c.path("b/counter")))
-				outages[counters] = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsynced, RNG: random})
+				outages[counters] = disk.CrashClone(pebblefs.Crash{UnsyncedDataPercent: unsynced, RNG: random})
 			}
 			return err
 		})), c.path("b/counter"))

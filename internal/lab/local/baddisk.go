@@ -11,8 +11,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // Faults of a disk are done by a file system that goes beneath the real
@@ -57,7 +59,7 @@ type Disk struct {
 func WrapDisk(inner vfs.FS) *Disk {
 	d := &Disk{}
 	d.condition.Store(&DiskCondition{})
-	d.FS = errorfs.Wrap(volatileFS{inner, d}, errorfs.InjectorFunc(d.before))
+	d.FS = pebblefs.Inject(volatileFS{inner, d}, errorfs.InjectorFunc(d.before))
 	return d
 }
 
@@ -123,13 +125,13 @@ type volatileFS struct {
 	disk *Disk
 }
 
-func (fs volatileFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.FS.Create(name, category)
+func (fs volatileFS) Create(name string) (vfs.File, error) {
+	file, err := fs.FS.Create(name)
 	return fs.cache(name, file), err
 }
 
-func (fs volatileFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
-	file, err := fs.FS.OpenReadWrite(name, category, opts...)
+func (fs volatileFS) OpenReadWrite(name string) (vfs.File, error) {
+	file, err := fs.FS.OpenReadWrite(name)
 	return fs.cache(name, file), err
 }
 

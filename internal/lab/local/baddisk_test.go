@@ -9,9 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 type bench struct {
@@ -28,7 +27,7 @@ func onDisk(t *testing.T, story func(bench)) {
 		t.Cleanup(func() { time.Sleep(2 * local.DiskLag) }) // lets the watcher end
 		b.disk.Watch(t.Context(), filepath.Join(b.dir, "control"))
 		var err error
-		b.log, err = b.disk.Create(filepath.Join(b.dir, "1.log"), vfs.WriteCategoryUnspecified)
+		b.log, err = b.disk.Create(filepath.Join(b.dir, "1.log"))
 		b.must(err)
 		defer b.log.Close()
 		story(b)

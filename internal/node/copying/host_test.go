@@ -7,14 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/peer"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // fakeLinks is a failure detector that says what a test has set.
@@ -82,7 +81,7 @@ func loneReplica(t *testing.T) *Group {
 	m := mesh.New(t.Context(), self, nil, slog.New(slog.DiscardHandler))
 	m.Links = &fakeLinks{up: func(uint32) bool { return false }, brokeWithin: func(uint32, time.Duration) bool { return false }}
 	s, err := store.Open(store.Options{
-		Dir: t.TempDir(), Cluster: layout.Cluster, Node: self.ID, NodeName: self.Name, FS: vfs.NewMem(), CounterDir: t.TempDir(), Logger: m.Log,
+		Dir: t.TempDir(), Cluster: layout.Cluster, Node: self.ID, NodeName: self.Name, FS: pebblefs.NewMem(), CounterDir: t.TempDir(), Logger: m.Log,
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 func TestOnlyLastingLatenessMakesANodeSlow(t *testing.T) {
@@ -39,7 +39,7 @@ func TestOnlyLastingLatenessMakesANodeSlow(t *testing.T) {
 }
 
 func TestANodeStepsAsideOnlyIfAMajorityIsBetterOff(t *testing.T) {
-	g := loneReplica(t, vfs.NewMem())
+	g := loneReplica(t, pebblefs.NewMem())
 	if g.host.canBeSpared(health{condition: strained}) {
 		t.Error("it can be spared with the others down")
 	}
@@ -86,7 +86,7 @@ func TestPausesAddUpUntilTheyHaveEnded(t *testing.T) {
 }
 
 func TestANodeThatPausesIsSparedOnlyByThoseThatPauseLess(t *testing.T) {
-	g := loneReplica(t, vfs.NewMem())
+	g := loneReplica(t, pebblefs.NewMem())
 	g.fakeLinks().up = func(uint32) bool { return true }
 	for milliseconds, want := range map[byte]bool{50: true, 120: false} {
 		if _, err := g.node.hearCondition([]byte{2, byte(prompt), milliseconds}); err != nil {

@@ -6,17 +6,16 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // Messages that lead to no write, such as those to a replica that cannot vote, make a backlog on an idle disk.
 func TestAPageIsTakenDuringABacklogButNoneIsAskedFor(t *testing.T) {
-	g := loneReplica(t, vfs.NewMem())
+	g := loneReplica(t, pebblefs.NewMem())
 	g.host.flusher.charge(maxBacklog)
 	if !g.admit(replica.Page, 100) {
 		t.Error("a page that was under way is dropped")
@@ -93,7 +92,7 @@ func TestNewsHasItsNodeProbedAtOnce(t *testing.T) {
 }
 
 func TestANodeClearsABacklogWhileItIsBusyAfterAnOutage(t *testing.T) {
-	g := loneReplica(t, vfs.NewMem())
+	g := loneReplica(t, pebblefs.NewMem())
 	for _, state := range []struct{ busy, backlog bool }{{false, true}, {true, true}, {true, false}} {
 		g.node.cfg.Calls, g.node.cfg.Store.Backlogged = fakeCalls{state.busy}, func() bool { return state.backlog }
 		if g.host.ClearsBacklog(time.Second) != (state.busy && state.backlog) {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -13,6 +12,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/peer"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // fakeLinks is a failure detector that says what a test has set.

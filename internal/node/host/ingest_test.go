@@ -5,12 +5,11 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 var shippedDecision = paxos.Decision(paxos.Proposal{Key: "k", Value: "shipped"})
@@ -24,7 +23,7 @@ func (g *group) storeRecord(t *testing.T, slot string, record paxos.Record) {
 
 // arrivedTable returns an empty replica, and a table for it that holds the slot "s".
 func arrivedTable(t *testing.T) (*group, *store.Table) {
-	source, g := loneReplica(t, vfs.NewMem()), loneReplica(t, vfs.NewMem())
+	source, g := loneReplica(t, pebblefs.NewMem()), loneReplica(t, pebblefs.NewMem())
 	source.storeRecord(t, "s", shippedDecision)
 	table := g.disk.NewTable((g.replica.Header().Seat+1)%3, "", func() {})
 	t.Cleanup(table.Close)

@@ -4,11 +4,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // merge hands the replica a record, in a page from another seat.

@@ -7,16 +7,15 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // The checker's proofs suppose that a replica always sees the last record that it wrote. Here the
 // steps of look-ups and flushes, which run on goroutines of their own, are taken in any order.
 func TestInAnyOrderOfReadsAndFlushesAReplicaSeesWhatItLastWrote(t *testing.T) {
-	g := loneReplica(t, vfs.NewMem())
+	g := loneReplica(t, pebblefs.NewMem())
 	overtaken := 0
 	for seed := range uint64(300) {
 		s := &shuffle{t: t, g: g, seed: seed, chance: rand.New(rand.NewPCG(seed, 0)), written: map[string]paxos.Record{}}

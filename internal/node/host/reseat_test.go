@@ -5,9 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // reseatsDuringIngest reports whether the host follows a map while an ingest lasts for some time.
@@ -26,13 +25,13 @@ func (h *host) reseatsDuringIngest(layout *topology.Map, lasting time.Duration) 
 }
 
 func TestAMapThatStopsNoReplicaDoesNotWaitForAnIngest(t *testing.T) {
-	if g := loneReplica(t, vfs.NewMem()); !g.host.reseatsDuringIngest(g.node.Map().Raised(), time.Minute) {
+	if g := loneReplica(t, pebblefs.NewMem()); !g.host.reseatsDuringIngest(g.node.Map().Raised(), time.Minute) {
 		t.Error("the map was followed only after the ingest")
 	}
 }
 
 func TestAMapThatStopsAReplicaDoesNotWaitForAnotherGroupsIngest(t *testing.T) {
-	g := loneReplica(t, vfs.NewMem())
+	g := loneReplica(t, pebblefs.NewMem())
 	layout := *g.node.Map()
 	layout.Groups = [][]topology.Seat{slices.Clone(layout.Groups[0])}
 	layout.Groups[0][g.replica.Header().Seat] = topology.Seat{Node: g.node.ID, Term: 2, From: 99}

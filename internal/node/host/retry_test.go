@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -18,6 +17,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/transport/peer"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // votingReplica is a lone replica that votes, and knows that it holds nothing for "slot".

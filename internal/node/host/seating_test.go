@@ -7,12 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/moves"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // The next replica starts from the header on the disk, and reads its records there.
@@ -20,7 +21,7 @@ import (
 func TestAReplicaIsNotReplacedInTheMiddleOfItsFlush(t *testing.T) {
 	var hang atomic.Bool
 	hanging, mend := make(chan struct{}), make(chan struct{})
-	g := loneReplica(t, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	g := loneReplica(t, pebblefs.Inject(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpGetDiskUsage && hang.Swap(false) { // as each commit begins
 			close(hanging)
 			<-mend

@@ -6,11 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node/diagnosis"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // The first replica to see that all seats are blank forms the group, and for a moment

@@ -3,14 +3,13 @@ package host
 import (
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 func TestOnlyAReplicaThatHasTheSealCallsAnUndatedNameSealed(t *testing.T) {
-	g := loneReplica(t, vfs.NewMem())
+	g := loneReplica(t, pebblefs.NewMem())
 	expect := func(want replica.Outcome, says string) {
 		t.Helper()
 		if got, value := g.sealedUndated("r/2020/03/01HR"); got != want || value != says {

@@ -19,13 +19,13 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/codec"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 	"github.com/verdict-project/verdict/internal/store/markers"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // Point is a moment in a group's history. Its seq is the number of changes until then. Its mark is drawn at random by the
@@ -341,7 +341,7 @@ func (w *Writer) extentFrom(start int) extent {
 
 func (w *Writer) flush() error {
 	if w.out == nil {
-		file, err := w.log.fuse.Create(w.log.pathOf(w.File.name), vfs.WriteCategoryUnspecified)
+		file, err := w.log.fuse.Create(w.log.pathOf(w.File.name))
 		if err != nil {
 			return err
 		}

@@ -15,11 +15,9 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/store/changelog"
 	"github.com/verdict-project/verdict/internal/store/failstop"
-	"github.com/verdict-project/verdict/internal/store/tables"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // FormatVersion covers the log, the manifest, the tables and the change log. It is part of the
@@ -180,7 +178,7 @@ func (d *Dir) DamagedFiles() (paths []string, err error) {
 			err = cmp.Or(err, failure)
 		}
 		for _, name := range names {
-			if failstop.IsTable(name) || failstop.IsLog(name) || tables.IsBlockList(name) || strings.HasSuffix(name, changelog.Suffix) {
+			if failstop.IsTable(name) || failstop.IsLog(name) || strings.HasSuffix(name, blockListSuffix) || strings.HasSuffix(name, changelog.Suffix) {
 				paths = append(paths, d.FS.PathJoin(d.Damaged(n), name))
 			}
 		}

@@ -55,3 +55,8 @@ func (d *Dir) RenameEarlier() error {
 	}
 	return nil
 }
+
+const blockListSuffix = ".blocks"
+
+// BlockListOf returns the path at which a table of format 4 may have a list of its blocks.
+func BlockListOf(table string) string { return strings.TrimSuffix(table, ".sst") + blockListSuffix }

@@ -8,9 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // Admit prepares the data directory at path for a file that the node writes before its store opens, if that lies within

@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 func TestAnAdmittedFileDoesNotMakeADirectoryForeignAndOtherFilesDo(t *testing.T) {

@@ -1,7 +1,7 @@
 package evidence
 
 import (
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // FileID tells a file from its copies, and from itself before it was last changed.

@@ -10,9 +10,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // A copy of a store is never judged current, whatever its rollback counter says: that may be gone, or be a copy too.
@@ -310,7 +309,7 @@ func (id *Identity) Renew(number uint64) error {
 
 // createWithReserve returns a new file that is synced, and has space reserved beyond its end.
 func (id *Identity) createWithReserve(path string, content []byte, reserve int64) (vfs.File, error) {
-	file, err := id.fs.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := id.fs.Create(path)
 	if err != nil {
 		return nil, err
 	}

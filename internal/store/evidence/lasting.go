@@ -11,11 +11,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // The lasting counter is a second rollback counter, on the machine's own disk, so that it outlasts a reboot. It shows
@@ -205,7 +204,7 @@ func openWithParents(path string) (vfs.File, error) {
 	if err := failstop.MakeDir(vfs.Default, filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	return vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	return vfs.Default.OpenReadWrite(path)
 }
 
 // begin makes a commit durable in each place that is to follow the store.

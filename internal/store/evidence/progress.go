@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // The identity file stays as it is while the store runs, so a tool that restores only what differs leaves it alone, and a chown

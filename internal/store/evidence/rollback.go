@@ -13,10 +13,9 @@ import (
 	"path/filepath"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // The rollback counter is a small file that names the last commit which a node confirmed. It is kept outside the
@@ -108,7 +107,7 @@ func (m *rollbackCounter) open() error {
 	if err != nil {
 		return fmt.Errorf("cannot lock %s (%w): if node %q is already running on this machine, stop it first", m.path, err, m.opts.NodeName)
 	}
-	file, err := vfs.Default.OpenReadWrite(m.path, vfs.WriteCategoryUnspecified)
+	file, err := vfs.Default.OpenReadWrite(m.path)
 	if err != nil {
 		return errors.Join(counterError(err), lock.Close())
 	}

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"math/rand/v2"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/store/wal"
 )
 
@@ -81,7 +79,7 @@ func (id *Identity) layTruncationMarks() (laid [2]truncationMark) {
 }
 
 func (id *Identity) layTruncationMark(path string) error {
-	file, err := id.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	file, err := id.fs.OpenReadWrite(path)
 	if err != nil {
 		return err
 	}

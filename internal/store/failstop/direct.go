@@ -8,7 +8,8 @@ import (
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // directAlign is what a read that bypasses the cache is aligned to, and directBytes its size.

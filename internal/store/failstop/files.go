@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // IsLog reports whether a file is a write-ahead log.
@@ -49,7 +49,7 @@ func Note(disk vfs.FS, path, name string) error {
 	if _, err := disk.Stat(disk.PathJoin(path, name)); err == nil {
 		return SyncDir(disk, path)
 	}
-	note, err := disk.Create(disk.PathJoin(path, name), vfs.WriteCategoryUnspecified)
+	note, err := disk.Create(disk.PathJoin(path, name))
 	if err != nil {
 		return err
 	}
@@ -90,11 +90,12 @@ func ReadSectors(disk vfs.FS, path string) (content []byte, bad []int64, err err
 
 // readAround reads a file in ever smaller pieces where it fails, and leaves each sector that fails to onBad.
 func readAround(disk vfs.FS, path string, onBad func(file vfs.File, sector []byte, offset int64) error) ([]byte, error) {
-	file, err := disk.Open(path, vfs.RandomReadsOption) // or the kernel would ask for a sector's neighbours too
+	file, err := disk.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
+	vfs.AdviseRandom(file) // or the kernel would ask for a sector's neighbours too
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -144,7 +145,7 @@ func AncestorDirs(paths []string) (dirs []string) {
 // ReplaceFile durably gives a file new content, all of it or none. Like vfs.File.Write, it may spoil the bytes that it reads.
 func (f *Fuse) ReplaceFile(dir, name string, content io.Reader) error {
 	next := f.PathJoin(dir, name+NextSuffix)
-	file, err := f.Create(next, vfs.WriteCategoryUnspecified)
+	file, err := f.Create(next)
 	if err != nil {
 		return err
 	}
@@ -163,7 +164,7 @@ func (f *Fuse) Hollow(path string, parts [][2]int64) error {
 	if _, err := f.FS.Stat(path); err != nil || f.Err() != nil { // or opening would create it
 		return err
 	}
-	file, err := f.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	file, err := f.FS.OpenReadWrite(path)
 	if err != nil {
 		return err
 	}

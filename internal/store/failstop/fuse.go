@@ -14,7 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // Fuse is the file system as the store sees it, and makes the store fail-stop. The first failure blows it. From then
@@ -125,17 +125,30 @@ func (f *Fuse) open(name string, open func() (vfs.File, error)) (vfs.File, error
 		})
 	})
 	if !opened {
-		file, _ = vfs.NewMem().Create("void", vfs.WriteCategoryUnspecified) // cannot fail
+		file = void{}
 	}
 	return &fusedFile{File: file, fuse: f, name: name}, nil
 }
 
-func (f *Fuse) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.open(name, func() (vfs.File, error) { return f.FS.Create(name, category) })
+// void is an empty file. A fusedFile passes it no writes, so those methods are left out.
+type void struct{ vfs.File }
+
+func (void) Read([]byte) (int, error)          { return 0, io.EOF }
+func (void) ReadAt([]byte, int64) (int, error) { return 0, io.EOF }
+func (void) Stat() (fs.FileInfo, error)        { return os.Stat(os.DevNull) }
+func (void) Sync() error                       { return nil }
+func (void) SyncData() error                   { return nil }
+func (void) Preallocate(int64, int64) error    { return nil }
+func (void) Prefetch(int64, int64) error       { return nil }
+func (void) Fd() uintptr                       { return vfs.InvalidFd }
+func (void) Close() error                      { return nil }
+
+func (f *Fuse) Create(name string) (vfs.File, error) {
+	return f.open(name, func() (vfs.File, error) { return f.FS.Create(name) })
 }
 
-func (f *Fuse) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
-	return f.open(name, func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, opts...) })
+func (f *Fuse) OpenReadWrite(name string) (vfs.File, error) {
+	return f.open(name, func() (vfs.File, error) { return f.FS.OpenReadWrite(name) })
 }
 
 // MkdirAll and Lock are called only while a database is opened, and they return the failure.
@@ -169,7 +182,7 @@ func (f *Fuse) Remove(name string) error {
 func (f *Fuse) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	usage, err := f.FS.GetDiskUsage(path)
 	if err != nil {
-		return usage, vfs.ErrUnsupported
+		return usage, errors.ErrUnsupported
 	}
 	return usage, nil
 }
@@ -246,7 +259,7 @@ func (f *Fuse) List(dir string) ([]string, error) {
 	return names, f.checkRead(f.path, err)
 }
 
-func (f *Fuse) Stat(name string) (vfs.FileInfo, error) {
+func (f *Fuse) Stat(name string) (fs.FileInfo, error) {
 	info, err := f.FS.Stat(name)
 	return info, f.checkRead(name, err)
 }
@@ -259,8 +272,8 @@ func (f *Fuse) OpenDir(name string) (vfs.File, error) {
 	return &fusedFile{File: dir, fuse: f, name: name}, nil
 }
 
-func (f *Fuse) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	file, err := f.FS.Open(name, opts...)
+func (f *Fuse) Open(name string) (vfs.File, error) {
+	file, err := f.FS.Open(name)
 	if err != nil {
 		return nil, f.checkRead(name, err)
 	}
@@ -274,7 +287,7 @@ type checkedFile struct {
 	name string
 }
 
-func (f *checkedFile) Stat() (vfs.FileInfo, error) {
+func (f *checkedFile) Stat() (fs.FileInfo, error) {
 	info, err := f.File.Stat()
 	return info, f.fuse.checkRead(f.name, err)
 }

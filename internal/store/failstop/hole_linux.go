@@ -1,8 +1,9 @@
 package failstop
 
 import (
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // punchHole frees a part of a file, which then reads as zeros.

@@ -5,7 +5,7 @@ package failstop
 import (
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 func punchHole(vfs.File, int64, int64) error { return errors.ErrUnsupported }

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // A group can lose only a minority of its disks, so a store is set aside only on evidence that its data is gone:
@@ -168,7 +168,7 @@ func (d Database) readUncached(path string) error {
 
 // overwrite durably replaces the start of a file, in place.
 func (d Database) overwrite(path string, content []byte) error {
-	file, err := d.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	file, err := d.FS.OpenReadWrite(path)
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ package failstop
 import (
 	"cmp"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -19,7 +18,7 @@ func (f *Fuse) RemoveSlowly(path string, pause func()) error {
 	if info, err := f.FS.Stat(path); err != nil || info.Size() <= freeBytes || f.Err() != nil { // or opening would create it
 		return f.Remove(path)
 	}
-	file, err := f.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	file, err := f.FS.OpenReadWrite(path)
 	if err != nil {
 		return f.Remove(path)
 	}

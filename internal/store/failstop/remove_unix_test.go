@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 func TestOnlyAFileWithNoNameLeftIsFreedInSteps(t *testing.T) {

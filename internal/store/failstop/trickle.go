@@ -1,6 +1,8 @@
 package failstop
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"github.com/verdict-project/verdict/internal/vfs"
+)
 
 const (
 	// trickleBytes is how much of a new file may wait in the page cache. It is one operation of a rented disk.

@@ -3,7 +3,7 @@ package failstop
 import (
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // steppedFile notes how far it was asked to sync.

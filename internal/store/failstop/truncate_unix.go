@@ -3,8 +3,9 @@
 package failstop
 
 import (
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // TryTruncate sets the length of a file, where the file system can. The file must be sound at either length.

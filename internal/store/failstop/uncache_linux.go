@@ -1,8 +1,9 @@
 package failstop
 
 import (
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // DropCached has the next read of a synced file go to the device.

@@ -2,7 +2,9 @@
 
 package failstop
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"github.com/verdict-project/verdict/internal/vfs"
+)
 
 func DropCached(vfs.File) {}
 

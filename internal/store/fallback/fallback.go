@@ -13,12 +13,11 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/pinned"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // within returns the fallback directory in one place of the lasting counter.

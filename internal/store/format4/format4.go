@@ -14,16 +14,12 @@ package format4
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"log/slog"
 	"regexp"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -33,8 +29,8 @@ import (
 	"github.com/verdict-project/verdict/internal/store/frame"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 	"github.com/verdict-project/verdict/internal/store/runs"
-	"github.com/verdict-project/verdict/internal/store/tables"
 	"github.com/verdict-project/verdict/internal/store/wal"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // The first byte of a key of format 4, besides the keys of Store.values. A group is four bytes, big-endian.
@@ -49,6 +45,30 @@ const (
 
 	groupKeyLen = 1 + 4
 )
+
+// Pebble reads Pebble's files. A program that may meet format 4 must import package pebbledb, which sets it. Otherwise the
+// program panics there, before it has changed a file. This keeps the store and all above it from depending on Pebble.
+var Pebble interface {
+	// Open changes no file.
+	Open(fuse *failstop.Fuse, path string, log *slog.Logger) (Keys, error)
+	// UncompressedBytes returns the size of what a table holds, or 0 if the table cannot be read. The
+	// conversion will then meet that failure, and judge it.
+	UncompressedBytes(disk vfs.FS, path string) uint64
+	// ScanTable visits the keys of every data block of a table that can be found and passes its checksum.
+	// It reports whether the list of blocks or the index was whole, so that none was missed.
+	ScanTable(table, blockList []byte, visit func(key, value []byte)) (complete bool)
+	// ScanCommit visits the keys of a commit from the logs.
+	ScanCommit(commit []byte, visit func(key, value []byte))
+}
+
+// Keys is the content of Pebble's tables.
+type Keys interface {
+	// Apply lays a commit from the logs over them, in memory.
+	Apply(commit []byte) error
+	// Each visits the keys that begin with a byte.
+	Each(space byte, visit func(key, value []byte) error) error
+	io.Closer
+}
 
 func groupOf(key []byte) uint32 { return binary.BigEndian.Uint32(key[1:]) }
 
@@ -89,37 +109,13 @@ func checkRoomToConvert(d *datadir.Dir, path string) error {
 	var size uint64
 	for _, name := range names {
 		if failstop.IsTable(name) {
-			size += uncompressedBytes(d, d.FS.PathJoin(path, name))
+			size += Pebble.UncompressedBytes(d.FS, d.FS.PathJoin(path, name))
 		}
 	}
 	if err := d.CheckRoom(datadir.OpenReserveBytes, size); err != nil {
 		return fmt.Errorf("converting data of format 4 needs room for a second copy of it: %w", err)
 	}
 	return nil
-}
-
-// uncompressedBytes returns the size of what one of Pebble's tables holds, or 0 if the table cannot be read. The
-// conversion will then meet that failure, and judge it.
-func uncompressedBytes(d *datadir.Dir, path string) uint64 {
-	file, err := d.FS.Open(path)
-	if err != nil {
-		return 0
-	}
-	var opened io.Closer = file
-	defer func() { _ = opened.Close() }()
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return 0
-	}
-	opts := &pebble.Options{FS: d.FS, Merger: TallyMerger}
-	opts.EnsureDefaults()
-	table, err := sstable.NewReader(context.Background(), readable, opts.MakeReaderOptions())
-	if err != nil {
-		return 0
-	}
-	opened = table
-	properties, _ := table.ReadPropertiesBlock(context.Background(), nil)
-	return properties.RawKeySize + properties.RawValueSize
 }
 
 // AbandonConversion deletes the tables of a conversion that has not ended.
@@ -160,8 +156,7 @@ type Database struct {
 
 	fuse *failstop.Fuse
 	path string
-	db   *pebble.DB
-	old  *pebble.Batch // Pebble's tables, beneath the commits that were only in the logs
+	Keys
 }
 
 // Group is what the database has of a group, besides its records.
@@ -180,16 +175,11 @@ type Change struct {
 
 // Open changes no file.
 func Open(fuse *failstop.Fuse, path string, log *slog.Logger) (*Database, error) {
-	db, err := pebble.Open(path, &pebble.Options{
-		FS: fuse, ReadOnly: true, ErrorIfNotExists: true, DisableWAL: true, Merger: TallyMerger, Logger: pebbleLogger{fuse, log},
-		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-			fuse.Blow(fmt.Errorf("%w: %s: %w", failstop.ErrDamaged, info.Path, info.Details))
-		}},
-	})
+	keys, err := Pebble.Open(fuse, path, log)
 	if err != nil {
 		return nil, err
 	}
-	return &Database{Values: map[string][]byte{}, Groups: map[uint32]Group{}, fuse: fuse, path: path, db: db, old: db.NewIndexedBatch()}, nil
+	return &Database{Values: map[string][]byte{}, Groups: map[uint32]Group{}, fuse: fuse, path: path, Keys: keys}, nil
 }
 
 // Load replays the logs, and reads the groups and the values whose keys begin with some letters.
@@ -204,31 +194,20 @@ func (c *Database) Load(letters []string) (err error) {
 
 // Records follows Load, and visits every record in order of group and slot. The bytes are valid until visit returns.
 func (c *Database) Records(visit func(group uint32, slot, record []byte) error) error {
-	return c.each(RecordSpace, func(key, value []byte) error { return visit(groupOf(key), key[groupKeyLen:], value) })
-}
-
-// Close closes Pebble's files.
-func (c *Database) Close() error { return cmp.Or(c.old.Close(), c.db.Close()) }
-
-// each visits the keys that begin with a byte.
-func (c *Database) each(space byte, visit func(key, value []byte) error) error {
-	it, err := c.old.NewIter(&pebble.IterOptions{LowerBound: []byte{space}, UpperBound: []byte{space + 1}})
-	if err != nil {
-		return err
-	}
-	for ok := it.First(); ok && err == nil; ok = it.Next() {
-		err = visit(it.Key(), it.Value())
-	}
-	return cmp.Or(it.Close(), err)
+	return c.Each(RecordSpace, func(key, value []byte) error { return visit(groupOf(key), key[groupKeyLen:], value) })
 }
 
 // readPosition fails if a commit before the position is missing, as after a cut of Pebble's manifest.
 func (c *Database) readPosition() error {
-	var sum tally
+	var sum uint64
 	err := cmp.Or(
-		c.each(PositionSpace, func(_, value []byte) error { return c.Position.Decode(value) }),
-		c.each(TallySpace, func(_, value []byte) error { return sum.MergeNewer(value) }))
-	if err == nil && (c.Position.Flushes == 0 || uint64(sum) != c.Position.Token) {
+		c.Each(PositionSpace, func(_, value []byte) error { return c.Position.Decode(value) }),
+		c.Each(TallySpace, func(_, value []byte) error {
+			r := wire.NewReader(value)
+			sum = r.Word()
+			return r.Finish()
+		}))
+	if err == nil && (c.Position.Flushes == 0 || sum != c.Position.Token) {
 		return fmt.Errorf("%w: commits are missing from its logs or its manifest", failstop.ErrDamaged)
 	}
 	return err
@@ -239,7 +218,7 @@ func (c *Database) replay() error {
 		return err
 	}
 	marked := false
-	err := c.each(markedSpace, func(_, value []byte) error {
+	err := c.Each(markedSpace, func(_, value []byte) error {
 		r := wire.NewReader(value)
 		marked = r.Word() == c.Position.Lineage
 		return r.Finish()
@@ -252,8 +231,7 @@ func (c *Database) replay() error {
 		return err
 	}
 	for _, commit := range commits {
-		var batch pebble.Batch
-		if err := cmp.Or(batch.SetRepr(commit.Batch), c.old.Apply(&batch, nil)); err != nil {
+		if err := c.Apply(commit.Batch); err != nil {
 			return err
 		}
 	}
@@ -262,7 +240,7 @@ func (c *Database) replay() error {
 
 func (c *Database) readValues(letters []string) (err error) {
 	for _, prefix := range letters {
-		err = cmp.Or(err, c.each(prefix[0], func(key, value []byte) error {
+		err = cmp.Or(err, c.Each(prefix[0], func(key, value []byte) error {
 			c.Values[string(key)] = bytes.Clone(value)
 			return nil
 		}))
@@ -272,7 +250,7 @@ func (c *Database) readValues(letters []string) (err error) {
 
 func (c *Database) readGroups() error {
 	return cmp.Or(
-		c.each(HeaderSpace, func(key, value []byte) (err error) {
+		c.Each(HeaderSpace, func(key, value []byte) (err error) {
 			if len(value) < codec.WordBytes {
 				return wire.ErrMalformed
 			}
@@ -282,8 +260,8 @@ func (c *Database) readGroups() error {
 			c.Groups[groupOf(key)] = g
 			return err
 		}),
-		c.each(LogSpace, func(key, value []byte) error { return c.noteChanges(groupOf(key), value) }),
-		c.each(journalSpace, func(_, value []byte) (err error) {
+		c.Each(LogSpace, func(key, value []byte) error { return c.noteChanges(groupOf(key), value) }),
+		c.Each(journalSpace, func(_, value []byte) (err error) {
 			r := wire.NewReader(value)
 			for r.Len() > 0 && err == nil {
 				err = c.noteChanges(r.Uint32(), r.Bytes())
@@ -304,45 +282,3 @@ func (c *Database) noteChanges(id uint32, encoded []byte) error {
 	c.Groups[id] = g
 	return r.Finish()
 }
-
-// tally adds up the numbers under TallySpace for Pebble.
-type tally uint64
-
-// TallyMerger is the merger that the tables name.
-var TallyMerger = &pebble.Merger{
-	Name: tables.MergerName,
-	Merge: func(_, token []byte) (pebble.ValueMerger, error) {
-		sum := new(tally)
-		return sum, sum.MergeNewer(token)
-	},
-}
-
-func (t *tally) MergeNewer(token []byte) error {
-	if len(token) != codec.WordBytes {
-		return wire.ErrMalformed
-	}
-	*t += tally(binary.LittleEndian.Uint64(token))
-	return nil
-}
-
-func (t *tally) MergeOlder(token []byte) error { return t.MergeNewer(token) }
-
-func (t *tally) Finish(bool) ([]byte, io.Closer, error) {
-	return wire.AppendWord(nil, uint64(*t)), nil, nil
-}
-
-// pebbleLogger passes on what Pebble says.
-type pebbleLogger struct {
-	fuse *failstop.Fuse
-	log  *slog.Logger
-}
-
-func (l pebbleLogger) Infof(format string, args ...any) {
-	l.log.Debug("pebble", "says", fmt.Sprintf(format, args...))
-}
-
-func (l pebbleLogger) Errorf(format string, args ...any) {
-	l.log.Warn("pebble", "says", fmt.Sprintf(format, args...))
-}
-
-func (l pebbleLogger) Fatalf(format string, args ...any) { l.fuse.Fatalf(format, args...) }

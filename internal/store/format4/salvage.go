@@ -1,16 +1,13 @@
 package format4
 
 import (
-	"github.com/cockroachdb/pebble/v2/batchrepr"
-
 	"github.com/verdict-project/verdict/internal/store/frame"
-	"github.com/verdict-project/verdict/internal/store/tables"
 )
 
 // SalvageTable shows add the records that are left of a table, given its list of blocks if there is one. It returns the
 // lineages that the table names, and whether every block could be found.
 func SalvageTable(table, blockList []byte, add func(group uint32, slot, record []byte)) (lineages []uint64, complete bool) {
-	complete = tables.Scan(table, blockList, func(key, value []byte) {
+	complete = Pebble.ScanTable(table, blockList, func(key, value []byte) {
 		addIfRecord(key, value, add)
 		if p := new(frame.Position); string(key) == string(PositionSpace) && p.Decode(value) == nil {
 			lineages = append(lineages, p.Lineage)
@@ -21,13 +18,7 @@ func SalvageTable(table, blockList []byte, add func(group uint32, slot, record [
 
 // SalvageCommit shows add the records of a commit that has passed its checksum.
 func SalvageCommit(batch []byte, add func(group uint32, slot, record []byte)) {
-	for writes := batchrepr.Read(batch); ; {
-		_, key, value, ok, _ := writes.Next()
-		if !ok {
-			return
-		}
-		addIfRecord(key, value, add)
-	}
+	Pebble.ScanCommit(batch, func(key, value []byte) { addIfRecord(key, value, add) })
 }
 
 func addIfRecord(key, value []byte, add func(group uint32, slot, record []byte)) {

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // The calls that a store makes on the files of an open database.
@@ -36,20 +36,20 @@ func (d *Dir) do(name string, call func(path string) error) error {
 	return err
 }
 
-func (d *Dir) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return at(d, name, func(path string) (vfs.File, error) { return d.FS.Create(path, category) })
+func (d *Dir) Create(name string) (vfs.File, error) {
+	return at(d, name, func(path string) (vfs.File, error) { return d.FS.Create(path) })
 }
 
-func (d *Dir) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	file, err := at(d, name, func(path string) (vfs.File, error) { return d.FS.Open(path, opts...) })
+func (d *Dir) Open(name string) (vfs.File, error) {
+	file, err := at(d, name, func(path string) (vfs.File, error) { return d.FS.Open(path) })
 	if err != nil {
 		return nil, err
 	}
 	return d.hold(file, name), nil
 }
 
-func (d *Dir) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
-	return at(d, name, func(path string) (vfs.File, error) { return d.FS.OpenReadWrite(path, category, opts...) })
+func (d *Dir) OpenReadWrite(name string) (vfs.File, error) {
+	return at(d, name, func(path string) (vfs.File, error) { return d.FS.OpenReadWrite(path) })
 }
 
 func (d *Dir) Rename(old, name string) error {
@@ -70,8 +70,8 @@ func (d *Dir) Rename(old, name string) error {
 	})
 }
 
-func (d *Dir) OpenDir(name string) (vfs.File, error)  { return at(d, name, d.FS.OpenDir) }
-func (d *Dir) List(name string) ([]string, error)     { return at(d, name, d.FS.List) }
-func (d *Dir) Stat(name string) (vfs.FileInfo, error) { return at(d, name, d.FS.Stat) }
-func (d *Dir) Remove(name string) error               { return d.do(name, d.FS.Remove) }
-func (d *Dir) Unwrap() vfs.FS                         { return d.FS }
+func (d *Dir) OpenDir(name string) (vfs.File, error) { return at(d, name, d.FS.OpenDir) }
+func (d *Dir) List(name string) ([]string, error)    { return at(d, name, d.FS.List) }
+func (d *Dir) Stat(name string) (fs.FileInfo, error) { return at(d, name, d.FS.Stat) }
+func (d *Dir) Remove(name string) error              { return d.do(name, d.FS.Remove) }
+func (d *Dir) Unwrap() vfs.FS                        { return d.FS }

@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // machine is the real file system, even if a simulation replaces vfs.Default.

@@ -6,11 +6,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/wal"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // diskProbeName is a file in the data directory whose contents mean nothing. Every release overlooks a name with a dot.
@@ -48,7 +47,7 @@ func (p *Probe) Write() error {
 
 func (p *Probe) writeBlock() (err error) {
 	if dir := p.dir; p.file == nil {
-		p.file, err = dir.FS.Create(dir.FS.PathJoin(dir.Path, diskProbeName), vfs.WriteCategoryUnspecified)
+		p.file, err = dir.FS.Create(dir.FS.PathJoin(dir.Path, diskProbeName))
 	}
 	if err == nil {
 		_, err = p.file.WriteAt(p.block[:], 0)

@@ -13,7 +13,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/vfs"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 const benchGroups, checkpointRecords = 200, 150_000
@@ -97,7 +99,7 @@ func BenchmarkFormat(b *testing.B) {
 	b.Run("pebble", func(b *testing.B) {
 		f, path := &fixture{t: b}, filepath.Join(b.TempDir(), "table")
 		for added := 0; added < b.N; added += checkpointRecords {
-			file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
+			file, err := pebblefs.For(vfs.Default).Create(path, "")
 			f.must(err)
 			w := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{Compression: sstable.NoCompression, TableFormat: sstable.TableFormatPebblev2})
 			var k []byte
@@ -106,7 +108,7 @@ func BenchmarkFormat(b *testing.B) {
 				f.must(w.Set(k, value))
 			})
 			f.must(w.Close())
-			file, err = vfs.Default.Open(path)
+			file, err = pebblefs.For(vfs.Default).Open(path)
 			f.must(err)
 			readable, err := sstable.NewSimpleReadable(file)
 			f.must(err)

@@ -15,7 +15,7 @@ func TestAHollowedTableIsReadScrubbedAndErased(t *testing.T) {
 	f.add(records)
 	disk := &smallDisk{FS: f.disk, size: uint64(f.Stats().Bytes)}
 	f.opts.FS, f.opts.Hollow = disk, func(path string, parts [][2]int64) error {
-		file, err := f.disk.OpenReadWrite(path, "")
+		file, err := f.disk.OpenReadWrite(path)
 		f.must(err)
 		for _, part := range parts {
 			_, err = file.WriteAt(make([]byte, (part[1]-part[0])/2), part[0]) // as if a crash came half-way

@@ -10,9 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 type key struct {
@@ -33,7 +32,7 @@ func sortedKeys(records map[key]string) []key {
 type fixture struct {
 	*Set
 	t        testing.TB
-	disk     *vfs.MemFS
+	disk     *pebblefs.Mem
 	options  Options
 	manifest []byte
 	want     map[key]string
@@ -41,7 +40,7 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, seed uint64, fileBytes int) *fixture {
-	f := &fixture{t: t, disk: vfs.NewCrashableMem(), want: map[key]string{}, random: rand.New(rand.NewPCG(seed, 0))}
+	f := &fixture{t: t, disk: pebblefs.NewCrashableMem(), want: map[key]string{}, random: rand.New(rand.NewPCG(seed, 0))}
 	f.options = Options{Dir: "/data", FileBytes: fileBytes, Logger: slog.New(slog.DiscardHandler), Save: func(manifest []byte) error {
 		f.manifest = manifest
 		return nil
@@ -262,7 +261,7 @@ func (f *fixture) edit() {
 func (f *fixture) losePower() {
 	records, lost, disk := f.oddRecords(modelGroups), errors.New("no power"), f.disk
 	f.opts.Save = func(manifest []byte) error {
-		if f.disk = disk.CrashClone(vfs.CrashCloneCfg{}); f.random.IntN(2) == 0 {
+		if f.disk = disk.CrashClone(pebblefs.Crash{}); f.random.IntN(2) == 0 {
 			f.manifest = manifest
 		}
 		return lost

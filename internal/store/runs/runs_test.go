@@ -13,9 +13,8 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 func (f *fixture) read(path string) []byte {
@@ -25,7 +24,7 @@ func (f *fixture) read(path string) []byte {
 }
 
 func (f *fixture) write(path string, content []byte) {
-	file, err := f.disk.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := f.disk.Create(path)
 	f.must(err)
 	_, err = file.Write(slices.Clone(content))
 	f.must(errors.Join(err, file.Close()))

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // A table file is a row of blocks: its records, its filter, a sample of its names, and its index. Each block begins
@@ -176,12 +176,13 @@ func (t *table) free(pause func()) {
 
 // open opens the file anew, and checks its size.
 func (t *table) open() (vfs.File, error) {
-	file, err := t.set.opts.FS.Open(t.path(), vfs.RandomReadsOption)
+	file, err := t.set.opts.FS.Open(t.path())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, damaged("%w", err)
 	} else if err != nil {
 		return nil, err
 	}
+	vfs.AdviseRandom(file)
 	info, err := file.Stat()
 	if err == nil && info.Size() != t.size {
 		err = damaged("%s has %d bytes, and should have %d", t.path(), info.Size(), t.size)

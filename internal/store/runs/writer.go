@@ -9,11 +9,10 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/codec"
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 const (
@@ -155,7 +154,7 @@ func (w *Writer) nextBlock(group uint32, slot []byte, sameGroup bool, shared int
 func (w *Writer) beginTable() error {
 	t := w.set.newTable(w.set.lastNumber.Add(1), rand.Uint64())
 	w.tables = append(w.tables, t)
-	file, err := w.set.opts.FS.Create(t.path(), vfs.WriteCategoryUnspecified)
+	file, err := w.set.opts.FS.Create(t.path())
 	if err != nil {
 		return err
 	}

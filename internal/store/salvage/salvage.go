@@ -18,7 +18,6 @@ import (
 	"github.com/verdict-project/verdict/internal/store/frame"
 	"github.com/verdict-project/verdict/internal/store/markers"
 	"github.com/verdict-project/verdict/internal/store/runs"
-	"github.com/verdict-project/verdict/internal/store/tables"
 	"github.com/verdict-project/verdict/internal/store/wal"
 )
 
@@ -178,7 +177,7 @@ func (sv *Salvager) readTable(path string) error {
 		runs.Salvage(name, table, sv.add)
 		return nil
 	}
-	list, unread := sv.readFile(tables.BlockListOf(path))
+	list, unread := sv.readFile(datadir.BlockListOf(path))
 	if unread != nil {
 		if _, complete := format4.SalvageTable(table, list, func(uint32, []byte, []byte) {}); !complete {
 			return unread

@@ -26,8 +26,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/store"
@@ -36,6 +34,7 @@ import (
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/frame"
 	"github.com/verdict-project/verdict/internal/store/salvage"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 const (

@@ -6,13 +6,12 @@ import (
 	"math"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/usage"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 func TestSmallSpansAreCountedAndLargeOnesEstimated(t *testing.T) {
@@ -21,7 +20,7 @@ func TestSmallSpansAreCountedAndLargeOnesEstimated(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	s, err := store.Open(store.Options{Dir: "/data", FS: vfs.NewMem(), CounterDir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)})
+	s, err := store.Open(store.Options{Dir: "/data", FS: pebblefs.NewMem(), CounterDir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)})
 	must(err)
 	defer func() { must(s.Close()) }()
 	const groups = 8

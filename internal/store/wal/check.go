@@ -6,9 +6,8 @@ import (
 	"errors"
 	"io"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // Checker returns a function that checks, on the device, the commits that the current file has now, and both end markers.
@@ -32,7 +31,7 @@ func (l Idle) Rewrite(pause func()) error {
 	if err := l.Wipe(pause); err != nil {
 		return err
 	}
-	file, err := l.fs.OpenReadWrite(l.path, vfs.WriteCategoryUnspecified)
+	file, err := l.fs.OpenReadWrite(l.path)
 	if err != nil {
 		return err
 	}

@@ -4,9 +4,8 @@ import (
 	"cmp"
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // Each file has a hole: one block near its start that the log never writes. A tool that writes a backup over the file
@@ -23,7 +22,7 @@ const (
 // MakeHoles gives each file its hole, if the file system can. The commits that are there must all be in the tables.
 func (l *Log) MakeHoles() error {
 	for i := 0; i < len(Names) && l.file.Fd() != vfs.InvalidFd; i++ {
-		file, err := l.fs.OpenReadWrite(l.fs.PathJoin(l.dir, Names[i]), vfs.WriteCategoryUnspecified)
+		file, err := l.fs.OpenReadWrite(l.fs.PathJoin(l.dir, Names[i]))
 		if err != nil {
 			return err
 		}

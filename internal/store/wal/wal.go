@@ -23,9 +23,9 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/store/failstop"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // Names are those of the two files.
@@ -70,7 +70,7 @@ func Begin(disk vfs.FS, dir string, lineage uint64) (*Log, error) {
 // in the last one that it was given, as it does not if it was removed or cut meanwhile.
 func (l *Log) rewind() (err error) {
 	path := l.fs.PathJoin(l.dir, Names[l.current])
-	if l.file, err = l.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
+	if l.file, err = l.fs.OpenReadWrite(path); err != nil {
 		return err
 	}
 	l.written = 0
@@ -113,7 +113,7 @@ func (l *Log) Idle() Idle {
 // Wipe overwrites the file with zeros. Its commits must all be in the tables, and the log must not switch meanwhile.
 // It syncs each step, since the syncs of commits queue behind these.
 func (l Idle) Wipe(pause func()) error {
-	file, err := l.fs.OpenReadWrite(l.path, vfs.WriteCategoryUnspecified)
+	file, err := l.fs.OpenReadWrite(l.path)
 	if err != nil {
 		return err
 	}
@@ -128,7 +128,7 @@ func (l Idle) Wipe(pause func()) error {
 
 // Shrink shortens a wiped file. Its new end marker is durable first, so a crash finds a marker at either length.
 func (l Idle) Shrink(to int64, failure func() error) error {
-	file, err := l.fs.OpenReadWrite(l.path, vfs.WriteCategoryUnspecified)
+	file, err := l.fs.OpenReadWrite(l.path)
 	if err != nil {
 		return err
 	}

@@ -13,9 +13,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // World is the simulation around the devices.
@@ -155,7 +154,7 @@ func (s FS) existing(kind Call, op, name string) (*Device, *Inode, error) {
 	return nil, nil, &fs.PathError{Op: op, Path: name, Err: syscall.ENOENT}
 }
 
-func (s FS) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
+func (s FS) Create(name string) (vfs.File, error) {
 	d, dir, err := s.enter(Writing, "create", name)
 	if err != nil {
 		return nil, err
@@ -165,7 +164,7 @@ func (s FS) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
 	return &File{device: d, Inode: n, Name: name}, nil
 }
 
-func (s FS) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
+func (s FS) Open(name string) (vfs.File, error) {
 	d, n, err := s.existing(Reading, "open", name)
 	if err != nil {
 		return nil, err
@@ -175,11 +174,11 @@ func (s FS) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
 
 func (s FS) OpenDir(name string) (vfs.File, error) { return s.Open(name) }
 
-func (s FS) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+func (s FS) OpenReadWrite(name string) (vfs.File, error) {
 	if f, err := s.Open(name); !os.IsNotExist(err) {
 		return f, err
 	}
-	return s.Create(name, category)
+	return s.Create(name)
 }
 
 func (s FS) Remove(name string) error {
@@ -227,7 +226,7 @@ func (s FS) MkdirAll(name string, mode os.FileMode) error {
 }
 
 func (s FS) Lock(name string) (io.Closer, error) {
-	f, err := s.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+	f, err := s.OpenReadWrite(name)
 	if err != nil {
 		return nil, err
 	}
@@ -259,7 +258,7 @@ func (s FS) List(name string) ([]string, error) {
 	return names, nil
 }
 
-func (s FS) Stat(name string) (vfs.FileInfo, error) {
+func (s FS) Stat(name string) (fs.FileInfo, error) {
 	_, n, err := s.existing(Reading, "stat", name)
 	if err != nil {
 		return nil, err
@@ -273,12 +272,6 @@ func (s FS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 		return vfs.DiskUsage{TotalBytes: size, UsedBytes: size}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: size, AvailBytes: size}, nil
-}
-
-func (FS) Link(string, string) error { return vfs.ErrUnsupported }
-
-func (FS) ReuseForWrite(string, string, vfs.DiskWriteCategory) (vfs.File, error) {
-	return nil, vfs.ErrUnsupported
 }
 
 func (FS) PathBase(name string) string { return path.Base(name) }
@@ -367,7 +360,7 @@ func (f *File) SyncData() error { return f.Sync() }
 
 func (f *File) SyncTo(int64) (bool, error) { return false, nil }
 
-func (f *File) Stat() (vfs.FileInfo, error) { return f.Inode.info(path.Base(f.Name)), nil }
+func (f *File) Stat() (fs.FileInfo, error) { return f.Inode.info(path.Base(f.Name)), nil }
 
 func (f *File) Preallocate(int64, int64) error { return nil }
 

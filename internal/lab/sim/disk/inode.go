@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // An inode keeps what a program sees apart from what a loss of power would leave. It promises
@@ -164,7 +162,7 @@ func (n *Inode) Files(path string) (paths []string) {
 	return paths
 }
 
-// info is an inode's vfs.FileInfo at one moment.
+// info is an inode's fs.FileInfo at one moment.
 type info struct {
 	name            string
 	size            int64
@@ -172,7 +170,7 @@ type info struct {
 	number, changed uint64
 }
 
-func (n *Inode) info(name string) vfs.FileInfo {
+func (n *Inode) info(name string) fs.FileInfo {
 	return info{name, int64(len(n.Data)), n.Names != nil, n.Number, n.changed}
 }
 
@@ -183,8 +181,6 @@ func (i info) Size() int64 { return i.size }
 func (i info) IsDir() bool { return i.directory }
 
 func (i info) ModTime() time.Time { return time.Time{} }
-
-func (i info) DeviceID() vfs.DeviceID { return vfs.DeviceID{} }
 
 func (i info) Mode() fs.FileMode {
 	if i.directory {

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/archive"
@@ -18,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/sim/disk"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // backUp has new backups begin, stop and go on through the faults until ctx ends, in one seed of four. The result is for when
@@ -28,7 +27,7 @@ func (w *world) backUp(ctx context.Context) (restore func()) {
 		return func() {}
 	}
 	w.result.Faults["backup"]++
-	files := vfs.NewMem()
+	files := pebblefs.NewMem()
 	run := func(ctx context.Context, folder backup.Folder, limit time.Duration) error {
 		ctx, cancel := context.WithTimeout(ctx, limit)
 		defer cancel()

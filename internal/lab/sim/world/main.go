@@ -32,7 +32,6 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -44,6 +43,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/sim/disk"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // setup is what a seed draws for the whole run.

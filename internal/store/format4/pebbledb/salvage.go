@@ -1,5 +1,4 @@
-// Package tables reads what is left of a damaged table of format 4, which Pebble wrote.
-package tables
+package pebbledb
 
 import (
 	"bytes"
@@ -22,17 +21,12 @@ import (
 // remains of a table tells those from its own. So no block is searched for. One is read only where the table's list
 // (blocklist.go) or its index says that one begins, or at the end of a row of whole blocks from the table's start.
 
-// MergerName is written in every table of a store. A reader must know it, though nothing is merged here.
-const MergerName = "verdict.tally"
-
 var (
 	keySchema      = colblk.DefaultKeySchema(pebble.DefaultComparer, 16) // Pebble's default
-	salvageOptions = sstable.ReaderOptions{KeySchemas: sstable.MakeKeySchemas(&keySchema), Merger: &pebble.Merger{Name: MergerName}}
+	salvageOptions = sstable.ReaderOptions{KeySchemas: sstable.MakeKeySchemas(&keySchema), Merger: TallyMerger}
 )
 
-// Scan visits the keys of every data block of a table that can be found and passes its checksum.
-// It reports whether the list or the index was whole, so that none was missed.
-func Scan(table, list []byte, visit func(key, value []byte)) (complete bool) {
+func (reader) ScanTable(table, list []byte, visit func(key, value []byte)) (complete bool) {
 	// The list comes first, since a table that is cut short may end in a value that passes for a footer.
 	blocks, complete := decodeBlockList(list)
 	if !complete {
@@ -51,12 +45,12 @@ func Scan(table, list []byte, visit func(key, value []byte)) (complete bool) {
 
 // indexedBlocks returns the data blocks that a table's index names.
 func indexedBlocks(table []byte) ([]block.Handle, error) {
-	reader, err := sstable.NewMemReader(table, salvageOptions)
+	opened, err := sstable.NewMemReader(table, salvageOptions)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { _ = reader.Close() }()
-	return DataBlocks(reader)
+	defer func() { _ = opened.Close() }()
+	return DataBlocks(opened)
 }
 
 func DataBlocks(table *sstable.Reader) (blocks []block.Handle, err error) {

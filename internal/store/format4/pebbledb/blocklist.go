@@ -1,26 +1,18 @@
-package tables
+package pebbledb
 
 import (
 	"encoding/binary"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 )
 
-// Beside a table there may be a list of where its data blocks are, for a salvage of a table whose index is lost (blocks.go).
+// Beside a table there may be a list of where its data blocks are, for a salvage of a table whose index is lost (salvage.go).
 // It holds no byte that a client chose. It was never synced, and release 0.1.0 wrote none.
 
-const (
-	BlockListSuffix = ".blocks"
-	// An entry is an offset, a length and their checksum. The last has no length.
-	blockEntryBytes = 3 * 8
-)
-
-func BlockListOf(table string) string { return strings.TrimSuffix(table, ".sst") + BlockListSuffix }
-
-func IsBlockList(name string) bool { return strings.HasSuffix(name, BlockListSuffix) }
+// An entry is an offset, a length and their checksum. The last has no length.
+const blockEntryBytes = 3 * 8
 
 // decodeBlockList returns the entries that pass their checksums, and whether those are all.
 func decodeBlockList(list []byte) (blocks []block.Handle, whole bool) {
