@@ -247,8 +247,16 @@ func TestAResultThatIsTooLargeEndsItsRun(t *testing.T) {
 			t.Fatalf("got the error %v after %d runs, want a result that is too large after one", err, runs)
 		}
 	}
-	if listed, _, err := c.ListRuns(within(t, patience), client.ListQuery{Prefix: name + "/"}); err != nil || len(listed) != 1 || listed[0].State != "result lost" {
-		t.Errorf("listed %v, with the error %v", listed, err)
+	var listed []client.Run
+	for q, more := (client.ListQuery{Prefix: name + "/"}), true; more; more = q.Cursor != "" { // a slow page ends early
+		page, next, err := c.ListRuns(within(t, patience), q)
+		if err != nil {
+			t.Fatal(err)
+		}
+		listed, q.Cursor = append(listed, page...), next
+	}
+	if len(listed) != 1 || listed[0].State != "result lost" {
+		t.Errorf("listed %v", listed)
 	}
 }
 

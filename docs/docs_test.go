@@ -94,30 +94,6 @@ func TestTheKnownIssuesAndTheirTestsNameEachOther(t *testing.T) {
 	}
 }
 
-func TestTheKnownIssuesAndTheirScriptsNameEachOther(t *testing.T) {
-	tree := readTree(t)
-	var linked []string
-	for _, link := range tree.pages["docs/known-issues.md"].links {
-		linked = append(linked, path.Join("docs", link))
-	}
-	for _, name := range tree.paths {
-		if isOpenScript(name) && !slices.Contains(linked, name) {
-			t.Errorf("known-issues.md does not link to %s", name)
-		}
-	}
-	for _, name := range linked {
-		if isOpenScript(name) && !slices.Contains(tree.paths, name) {
-			t.Errorf("known-issues.md links to %s, and there is no such script", name)
-		}
-	}
-}
-
-// isOpenScript says whether test/open/run plays a file of that name.
-func isOpenScript(name string) bool {
-	kind := path.Dir(name)
-	return path.Dir(kind) == "test/open" && path.Base(kind) != "lib" && (path.Ext(name) == ".py" || strings.HasSuffix(name, "_test.go.txt"))
-}
-
 var (
 	goFile   = regexp.MustCompile("`([\\w/]+\\.go)`")
 	function = regexp.MustCompile("`(?:(\\w+)\\.)?(\\w+)\\(\\)`")

@@ -38,7 +38,7 @@ We sampled each core and the kernel's counters every second, and profiled the fi
 - **`seed-3`** has two causes. Links lose 5% of their packets while two nodes are 267 ms away: calls are refused at their deadline, and one node's core is full for 5 s.
   Then nodes are paused and restarted several times a second, and each returns to a crowd that fills its core. We did not profile it.
 
-We found no needless wait in the nodes. Each scene that fails has a script in [test/open/deadlines](../test/open/deadlines).
+We found no needless wait in the nodes. The job `known-scenes` plays each scene that fails.
 
 ## The other scenes
 

@@ -82,7 +82,7 @@ func TestTheGoClientSaysWhatBecameOfACall(t *testing.T) {
 func TestNoAnswerComesFromAnotherClusterAtAnAddressInTheMap(t *testing.T) {
 	t.Parallel()
 	ours := newCluster(t)
-	theirs := foundAt(t, map[rune]string{'a': freeAddress(), 'b': freeAddress(), 'c': freeAddress(), 'd': ours.addresses['d'], 'e': ours.addresses['e']})
+	theirs := foundAt(t, map[rune]string{'a': freeAddress(t), 'b': freeAddress(t), 'c': freeAddress(t), 'd': ours.addresses['d'], 'e': ours.addresses['e']})
 	ours.plain, theirs.plain = true, true
 	ours.start("abcde")
 	ours.awaitAllWell()

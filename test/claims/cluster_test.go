@@ -6,8 +6,6 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
-	"math/rand/v2"
-	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -15,10 +13,11 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
 const module = "github.com/verdict-project/verdict"
@@ -57,7 +56,7 @@ type cluster struct {
 	plain       bool     // no TLS after all
 	wrapper     []string // a command that runs the nodes that are started next
 	addresses   map[rune]string
-	running     map[rune]*exec.Cmd
+	running     map[rune]*local.Node
 }
 
 func newCluster(t *testing.T, initFlags ...string) *cluster { return found(t, "abcde", initFlags...) }
@@ -65,13 +64,13 @@ func newCluster(t *testing.T, initFlags ...string) *cluster { return found(t, "a
 func found(t *testing.T, nodes string, initFlags ...string) *cluster {
 	addresses := map[rune]string{}
 	for _, node := range nodes {
-		addresses[node] = freeAddress()
+		addresses[node] = freeAddress(t)
 	}
 	return foundAt(t, addresses, initFlags...)
 }
 
 func foundAt(t *testing.T, addresses map[rune]string, initFlags ...string) *cluster {
-	c := &cluster{T: t, dir: t.TempDir(), binary: verdict, addresses: addresses, running: map[rune]*exec.Cmd{}}
+	c := &cluster{T: t, dir: t.TempDir(), binary: verdict, addresses: addresses, running: map[rune]*local.Node{}}
 	for _, node := range slices.Sorted(maps.Keys(addresses)) {
 		c.members = append(c.members, fmt.Sprintf("%c=%s", node, addresses[node]))
 	}
@@ -89,7 +88,7 @@ func foundAt(t *testing.T, addresses map[rune]string, initFlags ...string) *clus
 
 // member gives a node an address, and returns it as NAME=HOST:PORT.
 func (c *cluster) member(node rune) string {
-	c.addresses[node] = freeAddress()
+	c.addresses[node] = freeAddress(c.T)
 	c.members = append(c.members, fmt.Sprintf("%c=%s", node, c.addresses[node]))
 	return c.members[len(c.members)-1]
 }
@@ -106,22 +105,12 @@ func startCluster(t *testing.T, initFlags ...string) *cluster {
 	return c
 }
 
-// freeAddress returns one whose port and the next are free, below those that the kernel and other tests use.
-func freeAddress() string {
-	for {
-		port, free := 2000+2*rand.IntN(2500), 0
-		for _, p := range []int{port, port + 1} {
-			if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", p)); err == nil && l.Close() == nil {
-				free++
-			}
-		}
-		if _, used := taken.LoadOrStore(port, true); free == 2 && !used {
-			return fmt.Sprint("127.0.0.1:", port)
-		}
-	}
+// freeAddress returns one whose port and the next are the test's own.
+func freeAddress(t *testing.T) string {
+	ports := must(local.Reserve(2))
+	t.Cleanup(ports.Release)
+	return ports.Addr()
 }
-
-var taken sync.Map
 
 func (c *cluster) path(name string) string { return filepath.Join(c.dir, name) }
 func (c *cluster) read(name string) string { return string(must(os.ReadFile(c.path(name)))) }
@@ -174,16 +163,10 @@ func (c *cluster) start(nodes string, flags ...string) {
 	}
 	for _, node := range nodes {
 		name := string(node)
-		c.running[node] = c.command("serve", "--cluster", "cluster.yaml", "--node", name, "--data", name, "--rollback-counter-dir", "counter-"+name)
-		c.running[node].Env = append(c.running[node].Env, "XDG_STATE_HOME="+c.path("counter-"+name))
-		c.running[node].Args = slices.Concat(c.wrapper, c.running[node].Args, flags)
-		c.running[node].Path = must(exec.LookPath(c.running[node].Args[0]))
-		log := must(os.OpenFile(c.path("log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
-		defer log.Close()
-		c.running[node].Stderr = log
-		if err := c.running[node].Start(); err != nil {
-			c.Fatal(err)
-		}
+		serve := c.command("serve", "--cluster", "cluster.yaml", "--node", name, "--data", name, "--rollback-counter-dir", "counter-"+name)
+		c.running[node] = &local.Node{Name: name, Dir: c.dir, Log: c.path("log"),
+			Command: slices.Concat(c.wrapper, serve.Args, flags), Env: append(serve.Env, "XDG_STATE_HOME="+c.path("counter-"+name))}
+		must(0, c.running[node].Start())
 	}
 	if !c.founded && len(c.running) == len(c.members) {
 		c.expect(0, "bootstrap", "--cluster", "cluster.yaml", "--timeout", "1m")
@@ -193,20 +176,14 @@ func (c *cluster) start(nodes string, flags ...string) {
 
 func (c *cluster) stop(nodes string, signal syscall.Signal) {
 	for _, node := range nodes {
-		if command := c.running[node]; command != nil {
-			command.Process.Signal(signal)
-			if err := exitOf(command); err != nil && signal == syscall.SIGTERM {
-				c.Errorf("%c does not stop cleanly: %v", node, err)
+		if n := c.running[node]; n != nil {
+			must(0, n.Signal(signal))
+			if exit := n.Wait(time.Minute); exit != 0 && signal == syscall.SIGTERM {
+				c.Errorf("%c does not stop cleanly: it exits %d", node, exit)
 			}
 			delete(c.running, node)
 		}
 	}
-}
-
-// exitOf waits for a node to exit, and kills it after a minute.
-func exitOf(node *exec.Cmd) error {
-	defer time.AfterFunc(time.Minute, func() { node.Process.Kill() }).Stop()
-	return node.Wait()
 }
 
 func (c *cluster) remove(names ...string) {

@@ -73,7 +73,7 @@ func TestACrowdOfHandshakesIsServedOrSentAway(t *testing.T) {
 	c := startCluster(t)
 	usual, insisting := c.as("client-app.pem").config, c.as("client-app.pem").config
 	insisting.CurvePreferences = []tls.CurveID{tls.X25519MLKEM768}
-	c.running['a'].Process.Signal(syscall.SIGSTOP)
+	c.running['a'].Signal(syscall.SIGSTOP)
 	var crowd sync.WaitGroup
 	for _, config := range slices.Repeat([]*tls.Config{usual, insisting}, 1000) {
 		crowd.Go(func() {
@@ -84,7 +84,7 @@ func TestACrowdOfHandshakesIsServedOrSentAway(t *testing.T) {
 		})
 	}
 	time.Sleep(4 * time.Second)
-	c.running['a'].Process.Signal(syscall.SIGCONT)
+	c.running['a'].Signal(syscall.SIGCONT)
 	crowd.Wait()
 	for address, config := range map[string]*tls.Config{c.addresses['a']: usual, c.peerAddress('a'): c.as("node-b.pem").config} {
 		c.eventually("ML-KEM is used", func() bool { curve, _ := exchangeOf(address, config); return curve == tls.X25519MLKEM768 })

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/local"
 )
@@ -91,7 +92,7 @@ func TestNeitherFlagLetsAnOldDiskVote(t *testing.T) {
 
 // tamper has strace inject a fault into those system calls of a node, until release is called. It lists them in the file "calls".
 func (c *cluster) tamper(node rune, calls, fault string) (release func()) {
-	tracer := exec.Command("strace", "-f", "-o", c.path("calls"), "-e", "trace="+calls, "-e", "inject="+calls+":"+fault, "-p", strconv.Itoa(c.running[node].Process.Pid))
+	tracer := exec.Command("strace", "-f", "-o", c.path("calls"), "-e", "trace="+calls, "-e", "inject="+calls+":"+fault, "-p", strconv.Itoa(c.running[node].PID()))
 	says := must(tracer.StderrPipe())
 	if err := tracer.Start(); err != nil {
 		c.Fatal(err)
@@ -114,8 +115,8 @@ func TestANodeWhoseFlushFailsConfirmsNothingAndExits(t *testing.T) {
 	c.tamper('a', "fsync,fdatasync", "error=EIO")
 
 	c.expect(4, "propose", asApp, "--timeout=3s", "--key=k", "s", "v")
-	if exitOf(node); node.ProcessState.ExitCode() <= 0 {
-		t.Errorf("after a failed flush the node ends with %v", node.ProcessState)
+	if exit := node.Wait(time.Minute); exit <= 0 {
+		t.Errorf("after a failed flush the node exits %d", exit)
 	}
 	c.start("ade")
 	c.expect(0, "propose", asApp, "--timeout=30s", "--key=k", "s", "v")

@@ -65,7 +65,7 @@ func TestADirectoryOfAnotherFormatIsRefusedAndLeftAsItIs(t *testing.T) {
 	must(exec.Command("cp", "-a", c.path("a"), c.path("before")).Output())
 
 	c.start("a")
-	if exitOf(c.running['a']); c.running['a'].ProcessState.ExitCode() <= 0 || !strings.Contains(c.read("log"), "format 99") {
+	if c.running['a'].Wait(time.Minute) <= 0 || !strings.Contains(c.read("log"), "format 99") {
 		t.Error("the node does not exit and name the format")
 	}
 	if changes, err := exec.Command("diff", "-r", c.path("before"), c.path("a")).Output(); err != nil {
@@ -81,7 +81,7 @@ func TestANodeMovesToAnotherAddress(t *testing.T) {
 	c.stop("e", syscall.SIGKILL)
 	c.remove("e", "counter-e")
 	old := c.addresses['e']
-	c.addresses['e'] = freeAddress()
+	c.addresses['e'] = freeAddress(t)
 	c.write("cluster.yaml", strings.Replace(c.read("cluster.yaml"), old, c.addresses['e'], 1))
 	c.start("e")
 	for _, node := range strings.Split("abcd", "") {

@@ -28,7 +28,7 @@ type cluster struct {
 	binary  string
 	dir     string
 	port    int
-	running map[rune]*exec.Cmd
+	running map[rune]*local.Node
 	client  *http.Client
 	history
 }
@@ -48,7 +48,7 @@ type answer struct {
 }
 
 func newCluster(t *testing.T, binary string) *cluster {
-	c := &cluster{t: t, binary: binary, dir: t.TempDir(), running: map[rune]*exec.Cmd{}}
+	c := &cluster{t: t, binary: binary, dir: t.TempDir(), running: map[rune]*local.Node{}}
 	ports, err := local.Reserve(8)
 	c.check(err)
 	c.port = ports.First
@@ -121,26 +121,21 @@ func (c *cluster) start(names string) {
 	}
 	for _, name := range names {
 		n := string(name)
-		cmd := exec.Command(c.binary, "serve", "--cluster", "cluster.yaml", "--node", n, "--data", n+"/data",
-			"--rollback-counter-dir", n+"/counter", "--sync-rollback-counter")
+		serve := []string{c.binary, "serve", "--cluster", "cluster.yaml", "--node", n, "--data", n + "/data", "--rollback-counter-dir", n + "/counter", "--sync-rollback-counter"}
 		if c.TLS {
-			cmd.Args = append(cmd.Args, "--tls", "certs")
+			serve = append(serve, "--tls", "certs")
 		}
-		log, err := os.OpenFile(c.path(n+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-		c.check(err)
-		cmd.Dir, cmd.Env, cmd.Stderr = c.dir, append(os.Environ(), "XDG_STATE_HOME="+c.path(n+"/state")), log
-		c.check(cmd.Start())
-		c.running[name] = cmd
-		c.check(log.Close())
+		c.running[name] = &local.Node{Name: n, Dir: c.dir, Log: c.path(n + ".log"), Command: serve, Env: []string{"XDG_STATE_HOME=" + c.path(n+"/state")}}
+		c.check(c.running[name].Start())
 	}
 }
 
 func (c *cluster) end(signal syscall.Signal, names string) {
 	for _, name := range names {
-		c.check(c.running[name].Process.Signal(signal))
+		c.check(c.running[name].Signal(signal))
 	}
 	for _, name := range names {
-		_ = c.running[name].Wait() // it reports the signal
+		<-c.running[name].Exited()
 		delete(c.running, name)
 	}
 }

@@ -31,10 +31,10 @@ type Node struct {
 	CounterDir string // where it keeps the rollback counter that shows Data to be current; only a reboot removes it
 	Log        string // the file to which each of its processes appends its output
 
-	// Command and Env, which adds to this process's environment, are read at
-	// each Start, and may be changed before it.
+	// These are read at each Start, and may be changed before it.
 	Command []string
-	Env     []string
+	Env     []string // adds to this process's environment
+	Dir     string   // the working directory, if not this process's
 
 	cores  []int // to which it is confined; nil for any
 	ports  *Ports
@@ -74,7 +74,7 @@ func (n *Node) Start() error {
 	defer log.Close()
 	cmd := exec.Command(n.Command[0], n.Command[1:]...)
 	cmd.Env = slices.Concat(os.Environ(), []string{n.StateVariable()}, n.Env)
-	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Dir, cmd.Stdout, cmd.Stderr = n.Dir, log, log
 	if err := spawn(cmd, n.cores); err != nil {
 		return fmt.Errorf("start node %s: %w", n.Name, err)
 	}
@@ -120,6 +120,18 @@ func (n *Node) Kill() error {
 	return nil
 }
 
+// Wait waits until the node ends by itself, and returns its exit code. If patience runs out, it kills the node and returns -1.
+func (n *Node) Wait(patience time.Duration) int {
+	defer time.AfterFunc(patience, func() { _ = n.Kill() }).Stop()
+	<-n.Exited()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if exit, ok := errors.AsType[*exec.ExitError](n.process.err); ok {
+		return exit.ExitCode()
+	}
+	return 0
+}
+
 // Pause freezes the node. Its connections stay open and say nothing.
 func (n *Node) Pause() error {
 	n.mu.Lock()
@@ -138,6 +150,13 @@ func (n *Node) Resume() error {
 	defer n.mu.Unlock()
 	n.paused = false
 	return n.signal(sigcont)
+}
+
+// Signal sends a signal, and does not wait for its effect.
+func (n *Node) Signal(s syscall.Signal) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.signal(s)
 }
 
 func (n *Node) signal(s syscall.Signal) error {
