@@ -86,6 +86,7 @@ func TestABatchGoesOnPastAGroupThatHasStopped(t *testing.T) {
 }
 
 func TestABatchGoesOnWhileItsAnswersAreErrors(t *testing.T) {
+	heavy.Skip(t)
 	simulated(t, func(t *testing.T, s *simulation) {
 		s.set(behaviour{refusal: stream.Retired, distance: 1500 * time.Millisecond})
 		slots, began := make([]string, 32*batchWidth), time.Now()

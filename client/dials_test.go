@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -34,6 +35,7 @@ func TestACrowdWhoseHandshakesFillItsProcessorStillConnects(t *testing.T) {
 
 // The first stream of every client takes 4 s in all, and all five would take longer than the calls may.
 func TestInACrowdEachClientsFirstStreamGoesBeforeTheOthers(t *testing.T) {
+	heavy.Skip(t)
 	connectACrowd(t, 5, "0:1", "1:1", "2:1", "3:1", "4:1")
 }
 

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
@@ -49,6 +50,7 @@ func TestEverySeriesThatIsAskedForExists(t *testing.T) {
 }
 
 func TestPrometheusFillsTheDashboardAndRaisesAlertsAsNodesDie(t *testing.T) {
+	heavy.Skip(t)
 	if _, err := exec.LookPath("prometheus"); err != nil || testing.Short() {
 		t.Skip("needs prometheus on the PATH, and is not short")
 	}

@@ -28,6 +28,7 @@ func bench(t *testing.T, args ...string) (report load.Report) {
 }
 
 func TestBenchStartsAClusterAppliesFaultsAndLeavesNothing(t *testing.T) {
+	heavy.Skip(t)
 	dir := t.TempDir()
 	r := bench(t, "peak-kill", "--duration", "1500ms", "--rate", "100", "--groups", "20", "--data", dir)
 	if len(r.Faults) != 2 || r.Retries == 0 || r.Decisions == 0 {
@@ -39,6 +40,7 @@ func TestBenchStartsAClusterAppliesFaultsAndLeavesNothing(t *testing.T) {
 }
 
 func TestBenchDrivesARunningClusterThroughTheGoClient(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t)
 	r := bench(t, "flat-out", "--clients", "8", "--slots", "200", "--go-client", "--read-back", "--endpoints", c.Nodes[2].Addr)
 	if r.ReadBack.Unchanged != 200 || r.BallotsPerSlot == 0 {
@@ -47,6 +49,7 @@ func TestBenchDrivesARunningClusterThroughTheGoClient(t *testing.T) {
 }
 
 func TestARevisitThatEndsEarlyIsNoPass(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t)
 	fill := []string{"fill", "--clients", "8", "--prefix", "old/", "--slots", "200", "--endpoints", c.Nodes[2].Addr, "--callers", "persistent"}
 	bench(t, fill...)
@@ -60,6 +63,7 @@ func TestARevisitThatEndsEarlyIsNoPass(t *testing.T) {
 }
 
 func TestBenchDrivesACrowdOfGoClients(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t)
 	r := bench(t, "flat-mixed", "--clients", "8", "--slots", "200", "--go-client", "--connections", "10", "--read-back", "--endpoints", c.Nodes[2].Addr)
 	if r.ReadBack.Unchanged != 200 {
@@ -76,6 +80,7 @@ func TestBenchCutsANodeOffThroughTLS(t *testing.T) {
 }
 
 func TestTheCheapClientsOfBenchGetEveryAnswer(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t)
 	for _, kind := range []string{"frames", "batch"} {
 		r := bench(t, "flat-mixed", "--clients", "64", "--slots", "500", "--http", kind, "--callers", "persistent", "--read-back", "--endpoints", c.Nodes[2].Addr)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
@@ -117,6 +118,7 @@ func TestAFreshCheckoutOfTheClusterFileDoesNotFoundTheClusterAgain(t *testing.T)
 }
 
 func TestTheCredentialsDirectoryKeepsANewOperatorFromFoundingTheClusterAgain(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	c := adopt(t, localtest.New(t, local.Config{Groups: 5, TLS: true}))
 	c.do("start", everyNode...)
@@ -165,6 +167,7 @@ func TestAnInterruptedBootstrapIsFinishedOnTheSameDisksEvenAfterAReboot(t *testi
 }
 
 func TestAnInterruptedBootstrapIsNotFinishedWithAnotherDisk(t *testing.T) {
+	heavy.Skip(t)
 	c := startUnfounded(t)
 	layout, record := c.foundersRecord()
 	c.bootstrapUntilKilled(layout, killedAfterCreate{record})
@@ -174,6 +177,7 @@ func TestAnInterruptedBootstrapIsNotFinishedWithAnotherDisk(t *testing.T) {
 }
 
 func TestABootstrapThatMissedItsOwnEndFoundsNothingOnNewMachines(t *testing.T) {
+	heavy.Skip(t)
 	c := startUnfounded(t)
 	layout, record := c.foundersRecord()
 	c.bootstrapUntilKilled(layout, killedBeforeReplace{record})
@@ -184,6 +188,7 @@ func TestABootstrapThatMissedItsOwnEndFoundsNothingOnNewMachines(t *testing.T) {
 }
 
 func TestWithoutItsRecordBootstrapRecordsARunningClusterAndRefusesAUsedOne(t *testing.T) {
+	heavy.Skip(t)
 	c := startUnfounded(t)
 	c.bootstrap(0, "Founded")
 	c.expect(0, proposal("payment", "capture"), http.StatusCreated, "capture")

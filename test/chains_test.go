@@ -103,6 +103,7 @@ func TestAChainAndOnceKeepTheirPromisesThroughKillsPausesAndTrims(t *testing.T) 
 }
 
 func TestAChainSurvivesABackupAndAnExportWithGaps(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	old, dir := startSite(t, local.Config{Nodes: 3, Groups: 3}), t.TempDir()
 	old.begin("backup", filepath.Join(dir, "backup"))
@@ -158,6 +159,7 @@ func TestAChainSurvivesABackupAndAnExportWithGaps(t *testing.T) {
 }
 
 func TestAnImportExtendsAChainOnlyIfItIsTheSameOne(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	source, export := startSite(t, local.Config{Nodes: 3, Groups: 1}), filepath.Join(t.TempDir(), "export")
 	target := startSite(t, local.Config{Nodes: 3, Groups: 2})

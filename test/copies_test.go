@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 var everyNode = []int{0, 1, 2, 3, 4}
@@ -36,6 +38,7 @@ func (c *cluster) copyDir(from, to string) {
 }
 
 func TestAClusterThatIsRestoredFromBackupsRefuses(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	c := startCluster(t)
 	c.do("kill", everyNode...)
@@ -56,6 +59,7 @@ func TestAClusterThatIsRestoredFromBackupsRefuses(t *testing.T) {
 }
 
 func TestAClusterThatMovesToNewDisksAsksForARecovery(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	c := startCluster(t)
 	c.do("kill", 0, 1)
@@ -77,6 +81,7 @@ func TestAClusterThatMovesToNewDisksAsksForARecovery(t *testing.T) {
 
 // The same goes for a twin of node 0, on a clone of its volumes.
 func TestANodeThatIsRestoredWithItsCountersDoesNotVote(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	c := startCluster(t)
 	c.do("kill", 3, 4)
@@ -100,6 +105,7 @@ func TestANodeThatIsRestoredWithItsCountersDoesNotVote(t *testing.T) {
 }
 
 func TestFiveMachinesThatRebootWithoutTheirVolumesFoundNothing(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	c := startCluster(t)
 	c.expect(0, proposal("payment", "capture"), http.StatusCreated, "capture")

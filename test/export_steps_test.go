@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
@@ -23,6 +24,7 @@ func (c *cluster) importNote(note string) {
 }
 
 func TestAnExportThatEndsInsideADateHasItsSealOrIsRefused(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	const step = `{"prefix":"pay/","dated_before":"2025-01-08T00:00:00Z","dates":"strict"}`
 	c := startClusterOf(t, local.Config{Nodes: 3, Groups: 2})
@@ -55,6 +57,7 @@ func TestAnExportThatEndsInsideADateHasItsSealOrIsRefused(t *testing.T) {
 }
 
 func TestAnExportDoesNotBeginWithoutTheSealsOfEveryGroupUnlessItMarksGaps(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	c := startClusterOf(t, local.Config{Nodes: 4, Groups: 8})
 	layout, err := topology.Load(c.File)

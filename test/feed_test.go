@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
@@ -32,6 +33,7 @@ func feedClient(t testing.TB, c *local.Cluster) *client.Client {
 }
 
 func TestWatchSkipsNothingHoweverOftenItAndItsNodesAreKilled(t *testing.T) {
+	heavy.Skip(t)
 	c, dir := startClusterOf(t, local.Config{Nodes: 3, Groups: 8}), t.TempDir()
 	verdict, output, missing := feedClient(t, c.Cluster), filepath.Join(dir, "out"), map[string]bool{}
 	start := func(flags ...string) *exec.Cmd {

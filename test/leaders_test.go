@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
@@ -19,6 +20,7 @@ func (s site) leads(name string) uint64 {
 }
 
 func TestNoTermThatARestoreOrAnImportHasLostIsGivenAgain(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	old, dir := startSite(t, local.Config{Nodes: 3, Groups: 3}), t.TempDir()
 	backup, export := filepath.Join(dir, "backup"), filepath.Join(dir, "export")

@@ -16,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/store"
 )
@@ -48,6 +49,7 @@ func (c *cluster) markGroup(layout *topology.Map, group uint32, marker seal.Mark
 }
 
 func TestWhatAHalfDoneStepOfTheLastReleaseHasKeptSurvives(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	for way, carry := range map[string]func(old *cluster, backup string) *cluster{
 		"an export": func(old *cluster, _ string) *cluster {
@@ -104,6 +106,7 @@ func TestWhatAHalfDoneStepOfTheLastReleaseHasKeptSurvives(t *testing.T) {
 }
 
 func TestARestoreLeavesOutWhatWasRetiredUnderAHalfDoneStep(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	backup := t.TempDir()
 	old, layout := halfDoneStep(t, backup)
@@ -127,6 +130,7 @@ func TestARestoreLeavesOutWhatWasRetiredUnderAHalfDoneStep(t *testing.T) {
 }
 
 func TestAHalfDoneStepShowsUnderALongerPrefix(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	const some, none = "r/2024/03/01HR", "r/2024/03/01HX"
 	original, layout := halfDoneStep(t, t.TempDir())
@@ -168,6 +172,7 @@ func importOfHalfDoneStep(t *testing.T) (c *cluster, gone string) {
 }
 
 func TestNoSealHidesHalfRetiredNames(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	c, gone := importOfHalfDoneStep(t)
 	for _, wide := range []string{"r/", "r", "--all"} {
@@ -194,6 +199,7 @@ func TestNoSealHidesHalfRetiredNames(t *testing.T) {
 }
 
 func TestAnImportAsksIfASealCoversAHalfDoneStep(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	old, layout := halfDoneStep(t, t.TempDir())
 	old.output("seal", "--yes", "r/")
@@ -215,6 +221,7 @@ func TestAnImportAsksIfASealCoversAHalfDoneStep(t *testing.T) {
 }
 
 func TestALaterLooseSealDoesNotHideHalfRetiredNames(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	first, gone := importOfHalfDoneStep(t)
 	file := filepath.Join(t.TempDir(), "export")
@@ -241,6 +248,7 @@ func TestALaterLooseSealDoesNotHideHalfRetiredNames(t *testing.T) {
 }
 
 func TestExportsOfASealedClusterRetireNoNameThatItsWatermarkKeeps(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	old, c := startClusterOf(t, local.Config{Nodes: 3, Groups: 2}), startClusterOf(t, local.Config{Nodes: 3, Groups: 1})
 	years := []string{"r/2023/", "r/2024/"}
@@ -299,6 +307,7 @@ func TestOnePartOfAHalfDoneStepDoesNotShutOutTheOthers(t *testing.T) {
 }
 
 func TestAnImportFailsIfAnEarlierOneHasShutOutWhatAStepKept(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	for _, first := range []int{2022, 2023} { // which retires the names, and which seals them
 		c := startClusterOf(t, local.Config{Nodes: 3, Groups: 1})

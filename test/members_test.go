@@ -116,6 +116,7 @@ func TestMembersChangeUnderLoadAndNoAnswerDoes(t *testing.T) {
 }
 
 func TestNoVoterGivesUpItsSeatForNodesThatHaveJustFrozen(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	c := startCluster(t)
 	o := operator{t, c.Cluster, c.Endpoints()[:3]}

@@ -18,6 +18,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 	"github.com/verdict-project/verdict/internal/store"
@@ -118,6 +119,7 @@ func (c *cluster) exportToFile() string {
 }
 
 func TestARecoveredClusterAnswersOnlyCallersThatNameItUntilItIsOpened(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	c := startClusterOf(t, local.Config{Nodes: 3, Groups: 2})
 	c.do("stop", 2)
@@ -283,6 +285,7 @@ func TestARecoveredClusterExportsNoSealThatWaitsForAnImport(t *testing.T) {
 }
 
 func TestASecondRecoveryLeavesOutTheSealsThatStillWaitForAnImport(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	c := startClusterOf(t, local.Config{Nodes: 4, Groups: 8})
 	kept, slot := c.coordinatorAndSlotApart()
@@ -312,6 +315,7 @@ func TestASecondRecoveryLeavesOutTheSealsThatStillWaitForAnImport(t *testing.T) 
 }
 
 func TestSealLaterTakesBackTheSealsThatAnEarlierRecoveryImposed(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	c := startClusterOf(t, local.Config{Nodes: 4, Groups: 8})
 	kept, slot := c.coordinatorAndSlotApart()
@@ -352,6 +356,7 @@ func TestSealLaterTakesBackTheSealsThatAnEarlierRecoveryImposed(t *testing.T) {
 }
 
 func TestSealLaterTakesBackWhatCallersWereToldUnderAnImposedSeal(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	const claim, result = "once/2 claim 0 1\n", "once/2 result 0 1\npaid"
 	c := startClusterOf(t, local.Config{Nodes: 3, Groups: 1})
@@ -442,6 +447,7 @@ func (c *cluster) loseAllDisksBut(kept int) {
 }
 
 func TestARecoveryKeepsASlotRetiredOfWhichOnlyTheReceiptIsLeft(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	c := startClusterOf(t, local.Config{Nodes: 4, Groups: 8})
 	kept, slot := c.coordinatorAndSlotApart()

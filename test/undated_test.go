@@ -12,6 +12,7 @@ import (
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
@@ -43,6 +44,7 @@ func (c *cluster) expectHiddenStep(old *topology.Map) {
 }
 
 func TestNoNameThatAStepMayHaveDeletedReadsAsSealed(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	for way, carry := range map[string]func(old, c *cluster){
 		"a seal of an earlier release": func(old, c *cluster) {

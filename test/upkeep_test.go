@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
@@ -38,6 +39,7 @@ func startWithAPayment(t *testing.T) (*cluster, operator) {
 }
 
 func TestDrainedMachinesVoteAgainAfterARebootThoughAnotherIsDead(t *testing.T) {
+	heavy.Skip(t)
 	c, o := startWithAPayment(t)
 	c.do("kill", 4)
 	o.run("drain", "--force", "n0", "n1", "n2", "n3", "n4")
@@ -47,6 +49,7 @@ func TestDrainedMachinesVoteAgainAfterARebootThoughAnotherIsDead(t *testing.T) {
 }
 
 func TestOneCommandEndsTheWaitForAMachineThatDidNotSurviveALossOfPower(t *testing.T) {
+	heavy.Skip(t)
 	c, o := startWithAPayment(t)
 	c.do("kill", 0, 1, 2, 3, 4)
 	c.reboot(0, 1, 2, 3)
@@ -58,6 +61,7 @@ func TestOneCommandEndsTheWaitForAMachineThatDidNotSurviveALossOfPower(t *testin
 }
 
 func TestNodesThatDrainAtEveryStopOutliveTheirPods(t *testing.T) {
+	heavy.Skip(t)
 	c, _ := startWithAPayment(t)
 	c.do("stop", 0, 1)
 	for _, n := range c.Nodes[:2] {
@@ -86,6 +90,7 @@ func (c *cluster) stopByTheUnit(state string, nodes ...int) {
 }
 
 func TestTheUnitDrainsAtAShutdownAndNotAtARestart(t *testing.T) {
+	heavy.Skip(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("the unit is for Linux")
 	}

@@ -1,5 +1,6 @@
-# The packages that have heavy tests, again and with those: see internal/lab/heavy.
+# The packages that have heavy tests, again and with those: see internal/lab/heavy. The job "clients" has sdk/conformance.
 #: lane clusters
 #: cores 8
 #: needs chromium prometheus rsync
-git grep -l -E 'internal/lab/heavy"|^//go:build.* heavy' -- '*_test.go' | xargs dirname | sort -u | sed 's|^|./|' | xargs go test -tags heavy -timeout 15m
+git grep -l -E 'internal/lab/heavy"|^//go:build.* heavy' -- '*_test.go' | xargs dirname | sort -u | grep -vx sdk/conformance |
+	sed 's|^|./|' | xargs go test -tags heavy -timeout 15m

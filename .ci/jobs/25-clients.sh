@@ -6,4 +6,4 @@
 . .ci/sdks
 
 # Each story starts a cluster and up to a dozen clients.
-go test -timeout 20m -parallel $(($(nproc) < 16 ? ($(nproc) + 1) / 2 : 8)) ./sdk/conformance ./examples
+go test -tags heavy -timeout 20m -parallel $(($(nproc) < 16 ? ($(nproc) + 1) / 2 : 8)) ./sdk/conformance ./examples

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 	"github.com/verdict-project/verdict/internal/vfs"
@@ -93,6 +94,7 @@ func TestDevKeepsDecisionsAndLeavesNothingRunning(t *testing.T) {
 }
 
 func TestDevDoesNotFoundItsClusterAgainIfOnlyTheClusterFileIsLeft(t *testing.T) {
+	heavy.Skip(t)
 	r := newDevRig(t)
 	dev, _ := r.start(r.binary)
 	err := errors.Join(dev.Process.Signal(os.Interrupt), dev.Wait())

@@ -7,11 +7,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
 
 func TestCommandsMustBeToldTheirClusterAndKeepToIt(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	ours, stranger := localtest.Start(t, local.Config{Nodes: 3, Groups: 4}), localtest.Start(t, local.Config{Nodes: 3, Groups: 4})
 	run := func(want int, endpoints string, args ...string) string {

@@ -22,6 +22,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestTheReplicaIsSafeUnderEachKindOfFault(t *testing.T) {
+	heavy.Skip(t)
 	scenarios := []model.Scenario{
 		{Replicas: 3, Proposers: 2, Crashes: 1},
 		{Replicas: 3, Proposers: 1, Reads: 1, Retries: 1},
@@ -116,6 +117,7 @@ func TestALearnerThatCannotCopyAMajorityOwesNoVote(t *testing.T) {
 }
 
 func TestAHalfDoneVoteIsSweptThoughEachProposerHasItsOwnRetries(t *testing.T) {
+	heavy.Skip(t)
 	s := model.Scenario{Replicas: 3, Proposers: 1, Retries: 1, Each: true, Seal: true, Prompt: true, NoJoins: true}
 	system := s.System()
 	const swept = "a half-done vote swept"

@@ -9,11 +9,13 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node/members"
 )
 
 // The hung member still serves its records, but could never flush the claim.
 func TestANewHolderThatCannotReachTheOldHolderDoesNotCountAHungDiskTowardsItsClaim(t *testing.T) {
+	heavy.Skip(t)
 	for _, size := range []int{3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			moveBesideAHungDisk(t, size, size == 5, func(*cluster) {})
@@ -87,6 +89,7 @@ func TestALearnerThatWaitsForADeadNodeTakesItsSeatOnceThatIsRemoved(t *testing.T
 
 // The new holder waits to copy the dead node, and nobody else is left to take that node's seat. So its own seat goes back to the old holder.
 func TestARemovalEndsThoughTheOnlyFreeNodeWasJustGrantedAnotherSeat(t *testing.T) {
+	heavy.Skip(t)
 	for _, size := range []int{3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			c, dead := startCluster(t, size, 8), size-1

@@ -7,6 +7,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 )
 
@@ -63,6 +64,7 @@ func (c *cluster) awaitConflicts(want int, nodes ...int) {
 }
 
 func TestRepairFindsEverySlotThatWasDecidedTwice(t *testing.T) {
+	heavy.Skip(t)
 	const slots = 2500 // more than a sketch tells, or one page lists
 	c := split(t, slots)
 	c.start(0)
@@ -152,6 +154,7 @@ func (c *cluster) withdrawBehindAStandIn() {
 
 // n0's machine starts again, not rebooted. It reaches nobody at first, and later everybody.
 func TestAMachineThatWasStoodInForGivesNoWithdrawnDecisionWhenItStarts(t *testing.T) {
+	heavy.Skip(t)
 	c := split(t, 1)
 	machine := c.members[0]
 	c.withdrawBehindAStandIn()
@@ -178,6 +181,7 @@ func TestAMachineThatWasStoodInForGivesNoWithdrawnDecisionWhenItStarts(t *testin
 
 // n0's machine starts again, and meets only a disk of n1 that knows nothing of the stand-in.
 func TestAMachineThatWasStoodInForTakesNoEmptyOrFencedDiskForAMajority(t *testing.T) {
+	heavy.Skip(t)
 	for _, disk := range []string{"empty", "fenced"} {
 		t.Run(disk, func(t *testing.T) {
 			c := startUnstamped(t, 3, 2)

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/vfs"
 	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
@@ -99,6 +100,7 @@ func TestDamagedFilesThatFillTheDiskAreRemovedOnlyOnceAMajorityHasFullCopies(t *
 }
 
 func TestANodeWhoseDiskIsFullDiscardsTheSeatsThatItHasHandedOver(t *testing.T) {
+	heavy.Skip(t)
 	c := newCluster(t, 5, 12)
 	var full atomic.Bool
 	c.members[0].fs = cramped{c.members[0].fs, full.Load}

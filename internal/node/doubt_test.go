@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/vfs"
 	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
@@ -44,6 +45,7 @@ func (c *cluster) staysStopped(at int) {
 
 // The simulator holds each cure to the times of promise 4, and requires that with synced rollback counters nobody waits.
 func TestRebootedNodesWaitForTheFifthSayWhyAndGoOnAfterEachCure(t *testing.T) {
+	heavy.Skip(t)
 	for name, cure := range map[string]func(*cluster){
 		"the fifth returns": func(c *cluster) { c.start(4) },
 		"it starts on an empty disk": func(c *cluster) {
@@ -88,6 +90,7 @@ func TestANodeWithoutASeatPassesOnWhyTheGroupWaits(t *testing.T) {
 }
 
 func TestHungDisksCountAsNoVotersAnywhere(t *testing.T) {
+	heavy.Skip(t)
 	c := newCluster(t, 5, 4)
 	stalls := []func() func(){c.stallable(0), c.stallable(1), c.stallable(2)}
 	c.start(c.all()...)

@@ -16,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/feed"
 	"github.com/verdict-project/verdict/internal/store"
@@ -119,6 +120,7 @@ func (c *cluster) counter(name string, at int) (sum float64) {
 }
 
 func TestAFeedGoesOnAtAnyNodeWithoutTheReplicasThatItHasRead(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 7, 12)
 	c.decide(0, "a/old", 100)
 	c.decide(0, "b/old", 20)

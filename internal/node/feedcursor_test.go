@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/feed"
 )
@@ -22,6 +23,7 @@ func (w *consumer) page(at, decisions int, given map[string]int) {
 }
 
 func TestAFeedGetsPastABacklogOverShortConnectionsToEachNodeInTurn(t *testing.T) {
+	heavy.Skip(t)
 	for _, groups := range []int{1, 12} {
 		t.Run(fmt.Sprint(groups), func(t *testing.T) {
 			c := startCluster(t, 3, groups)
@@ -50,6 +52,7 @@ func TestAFeedGetsPastABacklogOverShortConnectionsToEachNodeInTurn(t *testing.T)
 }
 
 func TestAStoppedGroupHoldsBackNoOtherInAFeed(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 7, 14)
 	layout := c.members[0].Map()
 	c.decide(0, "old", 100)

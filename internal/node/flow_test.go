@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 )
@@ -102,6 +103,7 @@ func TestGroupsWithoutAMajorityTakeNoPlacesFromThoseWithOne(t *testing.T) {
 
 // Three of seven nodes fail, so some groups keep a majority. The calls of the others would fill every place.
 func TestGroupsWithoutAMajorityDoNotNarrowTheDoorForThoseWithOne(t *testing.T) {
+	heavy.Skip(t)
 	for _, fault := range []string{"stopped", "hung"} {
 		t.Run(fault, func(t *testing.T) {
 			c, failing := newCluster(t, 7, 14), []int{4, 5, 6}

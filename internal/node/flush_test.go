@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
@@ -96,6 +97,7 @@ func TestAStalledDiskDoesNotStallTheGroup(t *testing.T) {
 }
 
 func TestThousandsOfWritesShareOneFlush(t *testing.T) {
+	heavy.Skip(t)
 	const slots = 6000
 	c := newCluster(t, 5, 4)
 	var stall sync.RWMutex

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
@@ -81,6 +82,7 @@ func TestNodesThatTrustTheirDisksNeedOnlyAMajorityAfterAReboot(t *testing.T) {
 }
 
 func TestThreeLostDisksWaitForAnOperator(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 5, 4)
 	c.decide(0, "slot/", 200)
 	c.holds(200, 0, 1)
@@ -117,6 +119,7 @@ func (c *cluster) keepsRefusing(at int, slot string) {
 }
 
 func TestTwoRolledBackMachinesWaitForTheSlowNodeThatHoldsWhatTheyForgot(t *testing.T) {
+	heavy.Skip(t)
 	c := newCluster(t, 5, 4)
 	c.unstamped = true
 	stall := c.stallable(2)
@@ -144,6 +147,7 @@ func TestTwoRolledBackMachinesWaitForTheSlowNodeThatHoldsWhatTheyForgot(t *testi
 
 // No volume is mounted, and only one node has not rebooted. Its rollback counter is all that shows a past.
 func TestOneRollbackCounterKeepsEmptyDisksFromFormingTheGroupAnew(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 5, 4)
 	c.decide(0, "slot/", 50)
 	c.stop(c.all()...)
@@ -157,6 +161,7 @@ func TestOneRollbackCounterKeepsEmptyDisksFromFormingTheGroupAnew(t *testing.T) 
 }
 
 func TestAGroupWithThreeDamagedDisksRefusesAndKeepsTheirFiles(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 5, 4)
 	c.stop(0, 1)
 	c.decide(2, "slot/", 200)
@@ -206,6 +211,7 @@ func (c *cluster) loseManifests(i int) {
 }
 
 func TestRepairBringsBackFiveCopiesAtTheCostOfWhatWasMissed(t *testing.T) {
+	heavy.Skip(t)
 	const stored, missed = 4000, 100
 	c := startCluster(t, 5, 4)
 	c.decide(0, "stored/", stored)
@@ -274,6 +280,7 @@ func TestANodeRefusesAClusterFileWhosePlacementWasEdited(t *testing.T) {
 }
 
 func TestADiskThatForgotDoesNotVoteUntilItHasCaughtUp(t *testing.T) {
+	heavy.Skip(t)
 	for _, disk := range []string{"old", "empty"} {
 		for _, mark := range []string{"kept", "lost"} {
 			t.Run(disk+" disk, mark "+mark, func(t *testing.T) {

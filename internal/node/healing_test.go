@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/members"
 )
@@ -60,6 +61,7 @@ func (c *cluster) healingSays(state members.HealingState, text string) {
 }
 
 func TestNodesThatDieInTurnLoseTheirSeatsAndOneThatReturnsIsUsedAgain(t *testing.T) {
+	heavy.Skip(t)
 	c := startHealing(t, 7)
 	for dead := range 2 { // each is the first coordinator when it dies
 		c.stop(dead)
@@ -74,6 +76,7 @@ func TestNodesThatDieInTurnLoseTheirSeatsAndOneThatReturnsIsUsedAgain(t *testing
 }
 
 func TestASpareHoldsSeatsOnlyWhileANodeIsAway(t *testing.T) {
+	heavy.Skip(t)
 	c := startHealing(t, 3)
 	spare := c.newNode()
 	spare.Spare = true
@@ -90,6 +93,7 @@ func TestASpareHoldsSeatsOnlyWhileANodeIsAway(t *testing.T) {
 }
 
 func TestHealingHoldsOffWhileManyNodesAreDown(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 10, 8) // the control group is on the even nodes
 	c.stop(0, 1, 3)
 	c.healingSays(members.Held, "3 of 10 nodes are down")
@@ -115,6 +119,7 @@ func TestHealingCanBeTurnedOffAndOn(t *testing.T) {
 }
 
 func TestAnAddOutlastsTheHealingOfANodeThatStartsLate(t *testing.T) {
+	heavy.Skip(t)
 	c := startHealing(t, 3)
 	add := topology.Change{Add: c.newNode()}
 	c.changeUntil(0, add, begun)
@@ -151,6 +156,7 @@ func TestAnAddEndsBesideABareMajority(t *testing.T) {
 }
 
 func TestAListAddsAndRemovesNodesInOnePlan(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 3, 8)
 	c.decide(0, "slot/", 40)
 	list := topology.Change{Nodes: []topology.Node{c.layout.Nodes[2], c.newNode(), c.newNode(), c.newNode()}, DryRun: true}
@@ -170,6 +176,7 @@ func TestAListAddsAndRemovesNodesInOnePlan(t *testing.T) {
 }
 
 func TestHealingAndAChangeSaySoWhenTheyWaitForStoppedGroups(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 10, 2) // the control group is on the even nodes
 	c.decide(0, "slot/", 20)
 	c.stop(1, 3, 5)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/retention"
 )
@@ -30,6 +31,7 @@ func halfUpgraded(t *testing.T) *cluster {
 
 // A member that is down may have the old release, which cannot read a strict marker.
 func TestAStoredRuleWaitsForEveryMemberAndThenSparesAMonthAndAnID(t *testing.T) {
+	heavy.Skip(t)
 	c := halfUpgraded(t)
 	waits := c.members[0].Map().Level == 3 // unless the machine is so slow that the raise came first
 

@@ -84,6 +84,7 @@ func TestAtTwiceCapacityHalfIsShedAndTheRestIsAnswered(t *testing.T) {
 }
 
 func TestSmallValuesThatFillAVerySlowLinkAreShedToo(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	onWires(t, 5, 7, func(t *testing.T, w *wired) {
 		const speed, size = 3 * mbit, 250
@@ -96,6 +97,7 @@ func TestSmallValuesThatFillAVerySlowLinkAreShedToo(t *testing.T) {
 }
 
 func TestABurstOfLargeValuesIsNotShedByLinksThatHaveRoom(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	onWires(t, 5, 7, func(t *testing.T, w *wired) {
 		w.limit(1000 * mbit)
@@ -265,6 +267,7 @@ func TestACatchUpLeavesASourceWhoseReadsAreSlow(t *testing.T) {
 
 // Four copies of the value take over a second to leave its home, and no echo can come before a whole one has arrived.
 func TestALinkIsNotTakenForDeadWhileALargeValueCrossesIt(t *testing.T) {
+	heavy.Skip(t)
 	for _, at := range [][]int{{0}, {0, 1, 2, 3, 4}} { // from one node, and in both directions
 		onWires(t, 5, 20, func(t *testing.T, w *wired) {
 			w.limit(3 * mbit / 2)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
@@ -77,6 +78,7 @@ func TestAListingHasWhatWasChosenThoughNoReplicaKnowsIt(t *testing.T) {
 }
 
 func TestAListingHasAllThatWasConfirmedWhileEachReplicaMissesSome(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 5, 2)
 	const count = 2500 // more than a page in each group
 	c.stop(0, 1)

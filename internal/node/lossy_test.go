@@ -7,6 +7,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 )
 
@@ -38,6 +39,7 @@ func (w *wired) raceALossyMinority(size, largePerSecond int) error {
 }
 
 func TestALossyMinorityCostsTheMajorityNoAnswer(t *testing.T) {
+	heavy.Skip(t)
 	for _, c := range []struct{ nodes, size int }{{5, 8}, {5, 1 << 10}, {3, 8}} {
 		t.Run(fmt.Sprintf("%d nodes, %d bytes", c.nodes, c.size), func(t *testing.T) {
 			t.Parallel()
@@ -51,6 +53,7 @@ func TestALossyMinorityCostsTheMajorityNoAnswer(t *testing.T) {
 }
 
 func TestAHomeWithABadLinkDoesNotShrinkTheWindowsOfTheOthers(t *testing.T) {
+	heavy.Skip(t)
 	for name, spoil := range map[string]func(*card){
 		"slow":  func(c *card) { c.delay.Store(int64(700 * time.Millisecond)) },
 		"lossy": func(c *card) { c.loss.Store(20) },

@@ -63,6 +63,7 @@ func (c *cluster) noRivalWins(at int, prefix string, count int) {
 }
 
 func TestRebootedMachinesLearnThatTheirSparesHaveVoted(t *testing.T) {
+	heavy.Skip(t)
 	for _, reboots := range []int{1, 3} {
 		t.Run(fmt.Sprint(reboots), func(t *testing.T) {
 			c := startCluster(t, 3, 16)
@@ -121,6 +122,7 @@ func TestANewHolderLearnsThatItsSpareHasVoted(t *testing.T) {
 }
 
 func TestAMachineWhoseSeatHasLeftAndReturnedWithoutItIsNoCurrentCopy(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 3, 32)
 	goBack := c.useSpare(0)
 	c.ready(0, 1, 2)

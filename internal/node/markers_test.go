@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 func liveBytes() int64 {
@@ -18,6 +19,7 @@ func liveBytes() int64 {
 }
 
 func TestAnOrderHoldsMemoryOnceInANode(t *testing.T) {
+	heavy.Skip(t)
 	const nodes, groups, orders = 3, 100, 100
 	onWires(t, nodes, groups, func(t *testing.T, w *wired) {
 		var before int64

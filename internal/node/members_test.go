@@ -173,6 +173,7 @@ func TestANodeThatMissedAChangeGivesTheMapThatNamesTheNewNode(t *testing.T) {
 }
 
 func TestAChangeEndsWithNobodyWatchingAndSurvivesARestartOfAll(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 5, 12)
 	c.decide(0, "s", 200)
 	c.changeUntil(0, topology.Change{Add: c.newNode()}, begun)
@@ -269,6 +270,7 @@ func TestADeadNodeIsReplacedAndLearnsOfItWhenItReturns(t *testing.T) {
 }
 
 func TestAWipedNodeWithItsFirstClusterFileFindsItsPresentSeats(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 7, 14)
 	c.decide(0, "s", 200)
 	c.changeUntil(0, topology.Change{Remove: "n6"}, done)
@@ -281,6 +283,7 @@ func TestAWipedNodeWithItsFirstClusterFileFindsItsPresentSeats(t *testing.T) {
 }
 
 func TestChangesMadeAtOnceAreEachMadeOnce(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 7, 14)
 	c.decide(0, "s", 100)
 	var operators sync.WaitGroup
@@ -304,6 +307,7 @@ func TestANodeThatNeverCameIsNamedAndHoldsUpNoOtherChange(t *testing.T) {
 }
 
 func TestAStoppedGroupHoldsUpNoMoveInAnotherAndNoDecisionNeedsTheControlGroup(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 15, 3)
 	var holders [3][]int
 	for group, seats := range c.layout.Groups {
@@ -491,6 +495,7 @@ func TestANodeTellsItsVersionToAStrangerThatConnects(t *testing.T) {
 
 // The new node has copied n0 and n1, and waits for a third. By the time that comes, the group needs the old holder.
 func TestANewNodeDoesNotEndAVoteThatTheGroupNeeds(t *testing.T) {
+	heavy.Skip(t)
 	t.Run("as a learner", func(t *testing.T) { keepsAVoteThatIsNeeded(t, false) })
 	t.Run("as a new holder", func(t *testing.T) { keepsAVoteThatIsNeeded(t, true) })
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 )
 
@@ -22,6 +23,7 @@ func (w *wired) isolate(i int, meanwhile func()) {
 }
 
 func TestABusyNodeEndsTheWaitsWhoseNewsItMissed(t *testing.T) {
+	heavy.Skip(t)
 	for name, c := range map[string]struct {
 		at      int
 		restart bool

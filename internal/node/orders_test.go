@@ -12,6 +12,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/cmdtoken"
 	"github.com/verdict-project/verdict/internal/node/retention"
@@ -180,6 +181,7 @@ func TestALateDrainOrUndrainUndoesNoLaterOne(t *testing.T) {
 }
 
 func TestOnlyNodesThatTheOtherMembersMissAreDeclaredLost(t *testing.T) {
+	heavy.Skip(t)
 	for name, test := range map[string]struct {
 		near, far, down []int // no link joins near and far
 		named, refusal  string

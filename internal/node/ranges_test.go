@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/changelog"
 )
@@ -36,6 +37,7 @@ func (w *wired) loseChangeLog(t *testing.T, i int) {
 }
 
 func TestANodeThatOutlastsTheChangeLogsFetchesOnlyWhatItMissed(t *testing.T) {
+	heavy.Skip(t)
 	for _, rebooted := range []bool{false, true} {
 		t.Run(fmt.Sprint("rebooted=", rebooted), func(t *testing.T) {
 			t.Parallel()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
@@ -42,6 +43,7 @@ func (c *cluster) restartWithBadReads(i int, fault func() error) *badReads {
 }
 
 func TestANodeWhoseReadsHangPassesRequestsOn(t *testing.T) {
+	heavy.Skip(t)
 	const slots = 1000
 	c := startCluster(t, 5, 4)
 	c.decide(0, "before/", slots)

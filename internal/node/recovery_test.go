@@ -12,6 +12,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/recovery"
 	"github.com/verdict-project/verdict/internal/store"
@@ -85,6 +86,7 @@ func (c *cluster) beginReplacing() {
 }
 
 func TestARecoveryKeepsWhatAnySurvivorHolds(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	const slots = 40
 	type choices = recovery.Choices

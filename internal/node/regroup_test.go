@@ -9,6 +9,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/moves"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 // awaitScattered waits until no seat moves, and the map is scattered or not.
@@ -24,6 +25,7 @@ func (c *cluster) awaitScattered(scattered bool) {
 }
 
 func TestScatteredGroupsComeTogetherByThemselves(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 10, 8)
 	c.decide(0, "slot/", 40)
 	var swaps topology.Decision

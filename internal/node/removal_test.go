@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/members"
 )
@@ -16,6 +17,7 @@ import (
 // A member has missed many decisions, and comes back on a link that cannot keep up with the load. The decisions are on a bare
 // majority, which includes the leaving node.
 func TestARemovalEndsWithoutAMemberThatLagsAndLeavesEveryDecisionOnAMajority(t *testing.T) {
+	heavy.Skip(t)
 	for _, rebooted := range []bool{false, true} {
 		onWires(t, 6, 1, func(t *testing.T, w *wired) {
 			const slots = 300
@@ -68,6 +70,7 @@ func TestARemovalEndsWhileAMembersDiskHangs(t *testing.T) {
 }
 
 func TestANewHolderWhoseDiskHangsIsNamedAndCanBeReplaced(t *testing.T) {
+	heavy.Skip(t)
 	t.Run("as a learner", func(t *testing.T) { replacesANodeWhoseDiskHangs(t, false) })
 	t.Run("as a new holder", func(t *testing.T) { replacesANodeWhoseDiskHangs(t, true) })
 }

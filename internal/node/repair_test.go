@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node/diagnosis"
 )
 
@@ -27,6 +28,7 @@ func TestAVoterIsCalledAFullCopyOnlyOnceItIsOne(t *testing.T) {
 }
 
 func TestRecordsThatWereHandedOverAreKeptUntilEverySeatHasACopy(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 5, 12)
 	c.decide(0, "s", 300)
 	c.stop(4)

@@ -14,6 +14,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/recovery"
@@ -163,6 +164,7 @@ func TestARecoveryGivesEveryGroupTheSealsOfAnyUnlessAnImportIsToComeFirst(t *tes
 
 // The seal is ordered while group 1 has no majority, as a nightly job would do.
 func TestASealThatWasUnderWayDoesNotOvertakeTheImportAfterARecovery(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	onWires(t, 7, 2, func(t *testing.T, w *wired) {
 		paid := w.nameIn(1, "day/paid")

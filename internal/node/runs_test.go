@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 )
@@ -37,6 +38,7 @@ func (w *wired) settle(at []int) {
 }
 
 func TestNewSlotsGoInRunsEvenBesideADeadNode(t *testing.T) {
+	heavy.Skip(t)
 	for _, size := range []int{3, 5, 8} {
 		onWires(t, size, 12, func(t *testing.T, w *wired) {
 			for dead, share := range []float64{1, 0.6} {

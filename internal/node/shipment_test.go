@@ -21,6 +21,7 @@ func (c *cluster) recordsAt(node int) uint64 {
 
 // With 20 ms between the nodes, a dozen decisions are on their way at every probe.
 func TestRepairUnderSteadyLoadCopiesNothing(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	onLongWires(t, 3, 1, 20*time.Millisecond, func(t *testing.T, w *wired) {
 		time.Sleep(5 * time.Second)

@@ -14,6 +14,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/stamps"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/node"
 )
@@ -175,6 +176,7 @@ func TestAFullDiskHoldsUpNoInheritance(t *testing.T) {
 }
 
 func TestSurvivorsDisproveAMajorityThatWasPutBack(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 5, 4)
 	c.decideWithoutTheWitnesses(0, 1, 2)
 	c.reboot(c.all()...)
@@ -190,6 +192,7 @@ func TestSurvivorsDisproveAMajorityThatWasPutBack(t *testing.T) {
 }
 
 func TestProofBeatsTrustAndARollbackCounter(t *testing.T) {
+	heavy.Skip(t)
 	for _, reason := range []string{"trust", "counter"} {
 		t.Run(reason, func(t *testing.T) {
 			c := startCluster(t, 5, 4)
@@ -214,6 +217,7 @@ func TestProofBeatsTrustAndARollbackCounter(t *testing.T) {
 }
 
 func TestMachinesThatMetEachOtherFirstAreDisprovedLater(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 5, 4)
 	c.decideWithoutTheWitnesses(0, 1, 2)
 	c.start(0, 1, 2)
@@ -226,6 +230,7 @@ func TestMachinesThatMetEachOtherFirstAreDisprovedLater(t *testing.T) {
 }
 
 func TestADisprovedNodeDoesNotCatchUpFromThoseThatHaveYetToBeDisproved(t *testing.T) {
+	heavy.Skip(t)
 	for _, rebooted := range [][]int{{0, 1, 2}, nil} {
 		t.Run(fmt.Sprint("rebooted", rebooted), func(t *testing.T) {
 			c := startCluster(t, 5, 4)
@@ -244,6 +249,7 @@ func TestADisprovedNodeDoesNotCatchUpFromThoseThatHaveYetToBeDisproved(t *testin
 }
 
 func TestFormerHoldersDoNotFormTheOldGroupAgain(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 5, 4)
 	putBack := c.image([]int{3, 4}, 0, 1)
 	c.stop(3, 4)
@@ -264,6 +270,7 @@ func TestFormerHoldersDoNotFormTheOldGroupAgain(t *testing.T) {
 }
 
 func TestAWitnessThatReturnsLateCondemnsNoDiskThatHasCaughtUp(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 5, 4)
 	putBack := c.image([]int{3, 4}, 0)
 	c.awaitProof([]int{4}, 1)

@@ -11,6 +11,7 @@ import (
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/retention"
 )
@@ -74,6 +75,7 @@ func (w *wired) coordinators() (coordinators, others []int) {
 }
 
 func TestAStepReachesTheGroupsThatWereStoppedThoughItsRuleHasEnded(t *testing.T) {
+	heavy.Skip(t)
 	for name, end := range map[string]func(*wired, int){
 		"unset":      func(w *wired, at int) { w.unsetRule(at, "r/") },
 		"lengthened": func(w *wired, at int) { w.setRule(at, "r/", 24*time.Hour) },
@@ -239,6 +241,7 @@ func TestNeitherALoneVoteNorAConflictUnderOneRuleHoldsUpAnother(t *testing.T) {
 }
 
 func TestARuleRetiresInTheGroupsThatTheFirstCoordinatorCannotReach(t *testing.T) {
+	heavy.Skip(t)
 	onWiresToday(t, 10, 10, func(_ *testing.T, w *wired) {
 		coordinators, others := w.coordinators()
 		w.stop(coordinators[0])
@@ -258,6 +261,7 @@ func TestARuleRetiresInTheGroupsThatTheFirstCoordinatorCannotReach(t *testing.T)
 }
 
 func TestManyRulesShareTheTrafficOfAStep(t *testing.T) {
+	heavy.Skip(t)
 	onWiresToday(t, 3, 20, func(t *testing.T, w *wired) {
 		const rules, keep = 100, 100 * time.Minute // a step each minute
 		for i := range rules {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 )
 
@@ -39,6 +40,7 @@ func (w *wired) valuesWhere(sound bool, without []int, size int) func(int) node.
 }
 
 func TestGroupsThatFallSilentCostSoundOnesNoAnswer(t *testing.T) {
+	heavy.Skip(t)
 	for _, c := range []struct{ nodes, size, perSecond int }{{10, 8, 8000}, {10, 4 << 10, 2000}, {7, 8, 8000}} {
 		t.Run(fmt.Sprintf("%d nodes, %d bytes", c.nodes, c.size), func(t *testing.T) {
 			onSmallNodes(t, c.nodes, 14, func(t *testing.T, w *wired) {
@@ -64,6 +66,7 @@ func TestGroupsThatFallSilentCostSoundOnesNoAnswer(t *testing.T) {
 }
 
 func TestAGroupWhoseDisksCannotVoteCostsOthersNoAnswerAtANodeThatSharesNoGroupWithIt(t *testing.T) {
+	heavy.Skip(t)
 	for _, fault := range []string{"closed", "full"} {
 		t.Run(fault, func(t *testing.T) {
 			onSmallNodes(t, 10, 2, func(t *testing.T, w *wired) {
@@ -134,6 +137,7 @@ func TestADrainedNodeCountsTowardsNoMajorityUntilItsDrainEnds(t *testing.T) {
 }
 
 func TestLargeCallsThatHaveEveryPlaceLeaveRoomForSmallOnes(t *testing.T) {
+	heavy.Skip(t)
 	onSmallNodes(t, 3, 7, func(t *testing.T, w *wired) {
 		w.limit(20 * mbit)
 		large, small := w.offer(100, 4*time.Second, w.all(), values(largest)), w.offer(50, 4*time.Second, w.all(), values(1))
@@ -145,6 +149,7 @@ func TestLargeCallsThatHaveEveryPlaceLeaveRoomForSmallOnes(t *testing.T) {
 }
 
 func TestANodeThatReachesAMajorityOnlyThroughAnotherServesAllItsCalls(t *testing.T) {
+	heavy.Skip(t)
 	onSmallNodes(t, 5, 1, func(t *testing.T, w *wired) {
 		w.stop(0)
 		for _, other := range []int{1, 2, 3} {

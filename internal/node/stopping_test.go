@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/upkeep"
@@ -33,6 +34,7 @@ func (w *wired) decidesOnceSettled(at int) {
 }
 
 func TestANodeThatDrainsItselfBesideTwoFailedOnesVotesAfterARestart(t *testing.T) {
+	heavy.Skip(t)
 	for name, fail := range map[string]func(*wired){
 		"dead": func(w *wired) { w.stop(3, 4) },
 		"frozen": func(w *wired) {
@@ -137,6 +139,7 @@ func TestANodeThatDrainsItselfWithoutParkingNeedsOnlyAVouchIfItsCounterIsGone(t 
 // The two groups share no node. The control group stops first, so the map shows no maintenance of the other's nodes.
 // Of those the first dies, and the second never returns, so the group goes on only if the last three were all parked.
 func TestANodeThatDrainsItselfParksWhileItsWholeClusterShutsDown(t *testing.T) {
+	heavy.Skip(t)
 	onWires(t, 10, 2, func(t *testing.T, w *wired) {
 		var control, others []int
 		for _, i := range w.all() {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
@@ -28,6 +29,7 @@ func (w *wired) shares(at []int) (shares []float64, sum float64) {
 }
 
 func TestOtherSeatsStandInForDeadNodesUntilTheyAreBack(t *testing.T) {
+	heavy.Skip(t)
 	const nearlyAll = 0.98 // a filter lets a few new slots through, and those go singly after a read of the disk
 	for size, dead := range map[int]int{3: 1, 5: 2, 8: 1} {
 		t.Run(fmt.Sprint(dead, " of ", size), func(t *testing.T) {
@@ -52,6 +54,7 @@ func TestOtherSeatsStandInForDeadNodesUntilTheyAreBack(t *testing.T) {
 }
 
 func TestOneBrokenLinkDoesNotKeepHomesMoving(t *testing.T) {
+	heavy.Skip(t)
 	onWires(t, 5, 2, func(t *testing.T, w *wired) {
 		w.cuts.Store([2]int{0, 1}, true)
 		w.stop(0)
@@ -66,6 +69,7 @@ func TestOneBrokenLinkDoesNotKeepHomesMoving(t *testing.T) {
 }
 
 func TestAFewCallersWhoAvoidAHomeDoNotMoveIt(t *testing.T) {
+	heavy.Skip(t)
 	onWires(t, 5, 2, func(t *testing.T, w *wired) {
 		w.settle(w.all())
 		proposal := values(10)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/diagnosis"
 	"github.com/verdict-project/verdict/internal/node/upkeep"
@@ -129,6 +130,7 @@ func TestSnapshotsOfDrainedMachinesAreGoodOnlyOnce(t *testing.T) {
 }
 
 func TestADrainedNodeKeepsItsSeatsWhileADeadOneIsHealed(t *testing.T) {
+	heavy.Skip(t)
 	c := startHealing(t, 7)
 	c.eventually(func() error {
 		c.order(upkeep.Announce, 5)

@@ -19,6 +19,7 @@ import (
 
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 	"github.com/verdict-project/verdict/internal/proxy"
@@ -162,6 +163,7 @@ func batchOf(prefix string, size int) string {
 }
 
 func TestBatchesOverTheirRateLimitCompleteThroughTheProxy(t *testing.T) {
+	heavy.Skip(t)
 	o := startTenant(t)
 	file, _ := o.issue("limited", "--rate", "50")
 	const size = 500

@@ -18,6 +18,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
@@ -145,6 +146,7 @@ func TestAnErasureGoesOnAfterALossOfPowerAtAnyWrite(t *testing.T) {
 
 // Watermarks move in each group by itself. Writes, scrubs, discards and crashes fall into every step of the erasures.
 func TestUnderRetentionAStoreHoldsWhatIsNotRetiredAndStopsGrowing(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const days, day = 60, 24 * time.Hour

@@ -113,6 +113,7 @@ func liveWithOneFailedWrite(t *testing.T, nth int32, failure error) (reached boo
 
 // Each run fails some reads in a row, of a start and of all that reads the files afterwards.
 func TestNoFailedReadCostsASoundStore(t *testing.T) {
+	heavy.Skip(t)
 	for _, failure := range []error{syscall.EIO, syscall.EMFILE} {
 		for _, times := range []int32{1, 10} {
 			t.Run(fmt.Sprint(failure, " ", times), func(t *testing.T) {

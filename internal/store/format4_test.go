@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/vfs"
 	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
@@ -52,6 +53,7 @@ func (n *node) contents() (all []string) {
 }
 
 func TestAConversionSurvivesAKillOrALossOfPowerAtEachOfItsWrites(t *testing.T) {
+	heavy.Skip(t)
 	for _, release := range []string{"21d62ee", "d01b7dfa"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()

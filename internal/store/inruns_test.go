@@ -8,6 +8,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -96,6 +97,7 @@ func TestAHintKnowsOfWhatWasWrittenAfterIt(t *testing.T) {
 
 // A decision is linked to its vote only within some distance, and an entry's offset in its chunk has 16 bits.
 func TestADecisionIsFoundHoweverMuchLiesBetweenItAndItsVote(t *testing.T) {
+	heavy.Skip(t)
 	for _, between := range []int{1<<15 - 2, 1<<15 - 1, 1 << 15, 1 << 16} {
 		n, large := newNode(t), replica.Entry{Slot: "large", Record: paxos.Decision(paxos.Proposal{Value: string(make([]byte, 1<<16))})}
 		f := newFollower(n)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/iblt"
@@ -19,6 +20,7 @@ import (
 )
 
 func TestACheckpointHoldsNoCopyOfTheSumsOfItsGroups(t *testing.T) {
+	heavy.Skip(t)
 	const groups = 1000
 	live := func() int64 {
 		var stats runtime.MemStats

@@ -11,6 +11,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -77,6 +78,7 @@ func (n *node) expectAllOf(source *node) {
 }
 
 func TestAScanByRangesSendsOnlyWhatWasMissed(t *testing.T) {
+	heavy.Skip(t)
 	const held = 80_000
 	oneIn := func(n uint64) func(int) bool {
 		return func(i int) bool { return rand.NewPCG(uint64(i), n).Uint64()%n == 0 }

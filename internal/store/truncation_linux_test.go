@@ -14,6 +14,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/wal"
 	"github.com/verdict-project/verdict/internal/vfs"
@@ -53,6 +54,7 @@ func (m *machine) reopenWith(fault errorfs.InjectorFunc) {
 const copyLogs = "cp backup/data/*/*.log live/data/store-*/"
 
 func TestLogsThatAreWrittenOverAfterALossOfPowerAreACopyWhateverTheirTimes(t *testing.T) {
+	heavy.Skip(t)
 	const chown = "chown -R $(id -u) live"
 	for script, want := range map[string]replica.Standing{
 		"true":   replica.Unknown,
@@ -169,6 +171,7 @@ func TestALogThatFindsNoRoomToGrowIsNoCopy(t *testing.T) {
 
 // A copy of a mounted image lacks what the kernel has yet to write.
 func TestTripwiresOutlastALossOfPower(t *testing.T) {
+	heavy.Skip(t)
 	for mkfs, check := range map[string]string{"mkfs.ext4": "e2fsck -fy", "mkfs.xfs": "xfs_repair -f", "mkfs.btrfs": "btrfs check"} {
 		t.Run(mkfs, func(t *testing.T) {
 			m := onVolume(t, mkfs)

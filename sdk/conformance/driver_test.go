@@ -1,6 +1,6 @@
 // Package conformance holds every client to the same stories, against real nodes with TLS.
 //
-//	sdk/install-for-tests /tmp/sdks && VERDICT_SDKS=/tmp/sdks go test ./sdk/conformance
+//	sdk/install-for-tests /tmp/sdks && VERDICT_SDKS=/tmp/sdks go test -tags heavy ./sdk/conformance
 //
 // Each client runs in a process of its own, a driver, which is configured by the command line's
 // variables and makes the calls that it reads, all at once. A line of its input is
@@ -26,6 +26,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
@@ -51,6 +52,7 @@ const patience = 30 * time.Second
 // VERDICT_SDKS adds the three packages to these tests; there is no gain to measure. It is unset so that "go test ./..."
 // needs Go alone. Set it after a change to a package, as ".ci/run clients" does. No journal entry is about it.
 func installed(t testing.TB) string {
+	heavy.Skip(t)
 	dir := os.Getenv("VERDICT_SDKS")
 	if dir == "" {
 		t.Skip("needs VERDICT_SDKS, the folder that sdk/install-for-tests has filled")

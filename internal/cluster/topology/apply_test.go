@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 func beginning(t *testing.T, m *topology.Map, change topology.Change) topology.Decision {
@@ -54,6 +55,7 @@ func loads(m *topology.Map) (seats map[string]int, neighbours float64) {
 }
 
 func TestAListIsReachedWithFewMovesAndBatchesLikeANewCluster(t *testing.T) {
+	heavy.Skip(t)
 	for _, c := range []struct{ from, first, to int }{{5, 0, 12}, {5, 0, 15}, {5, 0, 203}, {15, 0, 16}, {50, 0, 60}, {30, 10, 60}, {30, 0, 29}, {15, 0, 5}} {
 		for _, zones := range [][2]int{{0, 0}, {3, 3}, {5, 5}, {3, 5}} {
 			before := foundOn(t, fleet(0, c.from, zones[0]), 200)
@@ -76,6 +78,7 @@ func TestAListIsReachedWithFewMovesAndBatchesLikeANewCluster(t *testing.T) {
 }
 
 func TestAClusterThatGrowsInManyStepsKeepsFewNeighbours(t *testing.T) {
+	heavy.Skip(t)
 	for zones, most := range map[int]float64{0: 6.2, 3: 8.2, 5: 5.5} {
 		m := foundOn(t, fleet(0, 5, zones), 200)
 		for _, size := range []int{7, 9, 12, 16, 22, 30, 40, 50} {

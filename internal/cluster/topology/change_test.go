@@ -11,6 +11,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/moves"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 func newNode(name, zone string) topology.Node {
@@ -155,6 +156,7 @@ func TestTheFirstNodeOfAFifthZoneIsNotOverloaded(t *testing.T) {
 }
 
 func TestAnyRunOfChangesEndsAsWellPlacedAsANewCluster(t *testing.T) {
+	heavy.Skip(t)
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		m := found(t, 40, 3, 3, 3)
@@ -238,6 +240,7 @@ func TestAMovedSeatRehomesOnlyItsOwnGroupAndOnlyIfItsZoneChanges(t *testing.T) {
 }
 
 func TestADecisionStaysSmallInTheLargestCluster(t *testing.T) {
+	heavy.Skip(t)
 	m := found(t, topology.MaxGroups, topology.MaxNodes)
 	d, err := m.Plan(beginning(t, m, topology.Change{Remove: "n1", Add: newNode("new", "")}), nil)
 	if seats := len(m.GroupsOf(1)); err != nil || len(d.Steps) != seats || len(d.Marshal()) > 10*seats {
@@ -275,6 +278,7 @@ func TestMistakenChangesAreExplained(t *testing.T) {
 
 // Nodes die, or never come, in the middle of changes, and are removed or replaced at once.
 func TestOverlappingChangesEndWithoutTheNodesThatWereRemoved(t *testing.T) {
+	heavy.Skip(t)
 	for seed := range uint64(400) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		m := found(t, 8, 3+random.IntN(5))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 // inZones returns a node for each letter, in the zone of that name.
@@ -125,6 +126,7 @@ func TestAFileWithEditedRulesOrZonesNeverSharesTheOriginalsHomesID(t *testing.T)
 }
 
 func TestHomeZonesHaveASeatInEveryGroupWhateverChanges(t *testing.T) {
+	heavy.Skip(t)
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		zone := func() string { return string(rune('a' + random.IntN(4))) }

@@ -11,6 +11,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/moves"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 // coordinator makes one of a coordinator's steps, in a world where a replica gets on only if it finds a majority to copy.
@@ -129,6 +130,7 @@ func anyChange(random *rand.Rand, m *topology.Map, step, zones int) (change topo
 // Nodes die, return and are healed at any moment of any change. Each plan must end, the map must come to rest whichever
 // nodes are down, and once all are up no move may be left.
 func TestEveryPlanEndsAndEveryMapComesToRest(t *testing.T) {
+	heavy.Skip(t)
 	for seed := range uint64(1500) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 1))

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 func spread(m *topology.Map) int {
@@ -78,6 +79,7 @@ func TestANodeThatReturnsTakesItsOldSeatsBack(t *testing.T) {
 }
 
 func TestAnyRunOfChangesAndHealsEndsWithFewSets(t *testing.T) {
+	heavy.Skip(t)
 	seeds, regrouped := uint64(100), 0
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -6,11 +6,13 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 // The fence rests on this (fence.go). It is tested apart, because a breach takes a
 // few steps, and the wrong answer that can follow takes a long search.
 func TestADiskThatForgotVotesOnlyInAnIncarnationAboveAllThatItsSeatHasVotedIn(t *testing.T) {
+	heavy.Skip(t)
 	histories := uint64(4000)
 	if testing.Short() {
 		histories = 200

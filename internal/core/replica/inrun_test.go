@@ -11,11 +11,13 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 // Each replica here exists twice. One gets runs, and its twin gets the single messages that those stand for. After every
 // event of a random history, the two must have said, answered, learned, stored and opened the same.
 func TestARunDoesJustWhatItsSingleMessagesWould(t *testing.T) {
+	heavy.Skip(t)
 	seen := map[string]int{}
 	for seed := range uint64(150) {
 		c := newTwinCluster(t, seed, seen)

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/known"
 	"github.com/verdict-project/verdict/internal/lab/plant"
 	"github.com/verdict-project/verdict/internal/model"
@@ -12,6 +13,7 @@ import (
 )
 
 func TestTheCheckerCatchesAVoteThatOutrunsItsFlush(t *testing.T) {
+	heavy.Skip(t)
 	if testing.Short() {
 		t.Skip("builds a program")
 	}
@@ -25,6 +27,7 @@ func TestTheCheckerCatchesAVoteThatOutrunsItsFlush(t *testing.T) {
 }
 
 func TestEveryRecordedRungIsOnTheLadder(t *testing.T) {
+	heavy.Skip(t)
 	table, err := plant.ReadTable(t.Context())
 	if err != nil {
 		t.Fatal(err)

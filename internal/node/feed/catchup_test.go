@@ -18,6 +18,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/store"
 )
@@ -173,6 +174,7 @@ func (p *pager) lacks(l *logs) (count int) {
 }
 
 func TestPagesSkipNothingAndGetOnWhileGroupsStopAndDecide(t *testing.T) {
+	heavy.Skip(t)
 	for seed := range uint64(30) {
 		synctest.Test(t, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))

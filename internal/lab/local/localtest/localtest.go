@@ -30,17 +30,18 @@ const readyPatience = time.Minute
 // buildDir holds the binary while Main runs.
 var buildDir string
 
-// leastParallel is how many tests run at once, however few the cores: most wait for a node's timers.
-func leastParallel() int {
+// parallel is how many tests run at once. That can be more than the cores, since most wait for a node's timers.
+func parallel() int {
+	cores, enough := runtime.GOMAXPROCS(0), 12
 	if heavy.On {
-		return 6
+		enough = 6
 	}
-	return 12
+	return max(cores, min(3*cores, enough))
 }
 
 // Main runs a package's tests, and removes the binary afterwards.
 func Main(m *testing.M) {
-	err := flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0), leastParallel()))) // a default: the flags are parsed later
+	err := flag.Set("test.parallel", strconv.Itoa(parallel())) // a default: the flags are parsed later
 	if err != nil {
 		panic(err)
 	}
