@@ -278,7 +278,7 @@ paths:
     post:
       operationId: campaign
       summary: Win the next term, unless the latest one is held
-      description: Lead only after a 201, and for less than the lease from when you sent the last request that got a 201, or a 200 to a PUT. See `docs/leaders.md`.
+      description: Lead only after a 201, and for less than the lease from when you sent the last request that got a 201, or a 200 to a PUT. See `docs/chains.md`.
       parameters:
         - {name: holder, in: query, required: true, description: "What observers are told, such as an address.", schema: {type: string, maxLength: 512}}
         - {name: lease, in: query, required: true, description: "For how long the holder may be silent, from 1s to 168h.", schema: {type: string}, example: 10s}
@@ -451,7 +451,7 @@ paths:
       summary: Every decision under a prefix, old and new, at least once and in no order
       description: |
         It needs the right to read the whole prefix. Store a cursor once the events before it have been handled. After a 429, a 503,
-        a broken connection or three seconds of silence, go on from it at any node. Any other parameter gets 400. See docs/feed.md.
+        a broken connection or three seconds of silence, go on from it at any node. Any other parameter gets 400. See docs/clients.md.
       responses: &watched
         "200":
           description: |

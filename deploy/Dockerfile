@@ -1,4 +1,4 @@
-# Not yet run by a container engine; docs/operating.md says what was tried.
+# Not yet run by a container engine; docs/deploy.md says what was tried.
 # Build from the repository's root:
 #   docker build -f deploy/Dockerfile --build-arg COMMIT=$(git rev-parse --short=12 HEAD) -t verdict .
 FROM golang:1.26 AS build

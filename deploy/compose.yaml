@@ -1,4 +1,4 @@
-# Not yet run by a container engine; docs/operating.md says what was tried.
+# Not yet run by a container engine; docs/deploy.md says what was tried.
 # Five nodes on one machine, to try things out; only this machine can reach them.
 # Anywhere else, replace --insecure with --tls: see docs/security.md.
 #   docker compose -f deploy/compose.yaml up --build

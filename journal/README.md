@@ -65,6 +65,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [A node with a crowd works in rounds](a-node-works-in-rounds.md) | Its loop reads the other nodes too: up to 30% less processor time, for 3 ms at the median | An exact timer saves wake-ups. |
 | [The target, on fifty machines](the-target-on-fifty-machines.md) | 100,000 a second, crowds of quiet clients, and real losses of power | a p99 of 19.5 ms over few connections, and of 41 or more over 200,000 |
 | [Fifteen machines](fifteen-machines.md) | A set recovers 3 to 5 s after a thaw, where 0.3.0 never did | Stand-in homes alone take a slow machine out of the tail. |
+| [Where the time goes](where-the-time-goes.md) | The questions that fifty machines are to answer at the target | none recorded |
 | [Earlier designs on separate machines](earlier-designs-on-separate-machines.md) | The figures that the manual once had | a p99 of 10.8 ms at 3,000 a second |
 | [The other interfaces](the-other-interfaces.md) | All timed against the last release; listings and exports take half to two thirds of the time | HTTP/1.1 is slow because each request makes its own burst. |
 | [An overload of large values](an-overload-of-large-values.md) | Turns, places and refusals count a value by what it costs; over nine tenths of capacity is kept | Memory and copies were the cause. |

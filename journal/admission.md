@@ -4,7 +4,7 @@ Offered more than it can serve, a node should keep serving, refuse the rest in t
 must also never refuse what it could have answered within promise 4. Six designs tried this. The first four each
 measured the overload in another way, and each mended a side effect of the one before. The fifth measured nothing:
 a node worked on 512 calls, or 2,048 if it had the time, and the others queued and were refused late. **The sixth keeps that queue, and refuses
-on arrival while it is long** ([the rule](../docs/flow-control.md#one-admission-rule)). It comes first here, and then the fifth.
+on arrival while it is long** ([the rule](../docs/architecture.md#answering-in-time)). It comes first here, and then the fifth.
 
 ## The sixth: refusing on arrival
 

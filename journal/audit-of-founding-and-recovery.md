@@ -78,6 +78,6 @@ In `replays`, three planted bugs were found and replayed. The search for the fou
   `fresh-seed.all` (seed 690546) shared its cores with three scenes and the tests.
 - **Three scenes of lost disks took 500 s each,** much of it in trying to read back from a cluster that rightly refused. With `--no-read-back` the two that were played again took about a minute, and are judged against an export of the recovered cluster.
 - **`doors` expected `404` for `/v1/slots/../export`.** The contract now gives that name `400` unless it is stated twice. The probe now demands `400` without `Verdict-Slot`, and what it demanded before with it. A second reader found that as strict.
-- **`another-cluster` imported lines with no `key`,** which the import rejects, and [the manual](../docs/migrating.md) does ask for one. The lines now have keys.
+- **`another-cluster` imported lines with no `key`,** which the import rejects, and [the manual](../docs/concepts.md#if-you-know-etcd-redis-or-dynamodb) does ask for one. The lines now have keys.
   The list's last column leaves out this run and that of `doors`.
 - **The first `recovery-under-load.all` waited for its recorder to end,** which fails when every node is dead. The scene now kills the recorder, and checks that the record reaches past the last answer.

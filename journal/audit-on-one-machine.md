@@ -52,7 +52,7 @@ The `503` named the node, and said to stop it. `069e7f28` has [the test allow th
 
 | promise | guarded by | judged | broken |
 |---|---|---|---|
-| 1. Every answer for a slot is the same, for ever | [complete searches](../docs/checker.md#what-is-proved) of the real protocol code; the [simulation](../docs/simulation.md); `verdict chaos` | 3,510,243 slots | 0 |
+| 1. Every answer for a slot is the same, for ever | [complete searches](../docs/checker.md#what-is-proved) of the real protocol code; the [simulation](../docs/checker.md#simulation); `verdict chaos` | 3,510,243 slots | 0 |
 | Exactly one proposal wins, and wins again on a retry | the same; `test/race_test.go` | 6,860,533 times | 0 |
 | Nothing confirmed is lost | the same; `test/crash_test.go`, `test/amnesia_test.go` | 17,607,588 reads | 0 |
 | 2. The decided value was proposed for that slot | the searches; the simulation; `verdict chaos` | 3,510,243 slots | 0 |
@@ -79,22 +79,22 @@ More are broken than the 32 at `aef7a9f7` because of those, and because known is
 | promise | guarded by | result |
 |---|---|---|
 | The [interface](../docs/clients.md): statuses, keys, waits and errors, alike in every protocol | `internal/server`, fuzzing | kept in the records |
-| The Go client, the [packages](../sdk/README.md) and the [proxy](../docs/proxy.md) fail over, and a retry never loses to itself | `client`, `sdk/conformance` | kept in the records, but for the times; the proxy was late in 642 of 778,822 calls |
+| The Go client, the [packages](../sdk/README.md) and the [proxy](../docs/clients.md#the-proxy) fail over, and a retry never loses to itself | `client`, `sdk/conformance` | kept in the records, but for the times; the proxy was late in 642 of 778,822 calls |
 | An empty, old or rolled-back disk [catches up](../docs/failures.md) unaided before it votes | the searches; the simulation | kept in the records |
-| After all machines lose power, they return unaided once [all five are back](../docs/failures.md#whom-a-catch-up-waits-for) | the same | kept in the records |
+| After all machines lose power, they return unaided once [all five are back](../docs/failures.md#a-group-waits-after-reboots) | the same | kept in the records |
 | [Members](../docs/members.md) change under load, also through a reboot, and no answer does | the same | kept in the records |
 | An [export](../docs/backup.md) holds, once, all that was told before it | `verdict check --export` | kept in the records |
 | A slot that was decided twice is found, and refuses | `audit/run conflict` | kept in a probe |
 | [`once`](../docs/once.md) runs once, and each takeover has its own number | `sdk/conformance`, `audit/run packages-once` | kept while callers and nodes were killed |
-| An [upgrade](../docs/upgrading.md) from 0.1.0 changes no answer | `audit/run upgrade` | kept in a record, through kills, reboots and emptied disks |
+| An [upgrade](../docs/members.md#upgrading) from 0.1.0 changes no answer | `audit/run upgrade` | kept in a record, through kills, reboots and emptied disks |
 | Listings, [rights and limits](../docs/security.md), exit codes, `vouch`, alerts and packaging | `test/claims`, `sdk/conformance` and their authors' tests | their tests passed, but for the known issues |
 | Every figure of speed | | **not audited** |
-| The [Helm chart](../docs/kubernetes.md) | its pods, run as processes | **never run on Kubernetes** |
+| The [Helm chart](../docs/deploy.md#kubernetes) | its pods, run as processes | **never run on Kubernetes** |
 
 ## Not always kept
 
 All of this concerns time alone. **For thousands of decisions a second over TLS, give each node four cores or more,** prefer the Go client
-or the [proxy](../docs/proxy.md) to HTTP/1.1, and [give up on a node](../docs/clients.md#writing-your-own-client) after 3 s. These scenes missed deadlines. The breaches in brackets
+or the [proxy](../docs/clients.md#the-proxy) to HTTP/1.1, and [give up on a node](../docs/clients.md#writing-your-own-client) after 3 s. These scenes missed deadlines. The breaches in brackets
 are in doubt, since the recorder stalled or could not send them:
 
 | scene | owed, and late or refused | the same, of an impaired majority | over 2 s at a node | over 2 s at the proxy |
@@ -124,8 +124,8 @@ The [known issues](../docs/known-issues.md) say what to do about the others. Tho
 - **A surge of callers that speak only HTTP/1.1,** to four times the peak at nodes of one core, has waits of up to 1.8 s on a quiet machine, and
   [late proposals](handshake-storms.md#what-remains) on a busy one (`TestKnownIssueASurgeInHTTP1IsLate`).
 - **At twice its capacity** a cluster can serve half of that capacity or less, and [take over 2 s to recover](admission.md#twice-capacity-with-tls).
-- **A few simulated runs** [miss promise 4](../docs/simulation.md#when-a-seed-fails), when rebooted nodes wait for a fifth whose store is slow to open.
-- **Slow disks.** Promise 4 holds only while a majority is [quick enough](../docs/failures.md#how-slow-is-still-up): flushes of up to 250 ms. At 450 ms with a
+- **A few simulated runs** [miss promise 4](../docs/checker.md#simulation), when rebooted nodes wait for a fifth whose store is slow to open.
+- **Slow disks.** Promise 4 holds only while a majority is [quick enough](../docs/promises.md#how-slow-is-still-up): flushes of up to 250 ms. At 450 ms with a
   node down, about 3% of proposals got no decision while a call had only 1.5 s. It now has 1.85 s, and [one run at a light load](bugs/one-deadline.md) missed none.
 
 ## An older audit, on separate machines
@@ -153,6 +153,6 @@ Those are 2.5% of the owed answers on five nodes of two cores, and 0.14% on four
 | a lost region returned | 2,792 in HTTP/1.1, at nodes of the other regions, for 10 s | not played |
 | cuts and losses of power | 216 refusals by the proxy, after all five had lost power on hung disks | 0 |
 
-A caller in HTTP/1.1 may wait its whole 10 s, since each needs a connection and [a woken node has thousands to accept](../docs/flow-control.md#one-defence-for-http11).
+A caller in HTTP/1.1 may wait its whole 10 s, since each needs a connection and [a woken node has thousands to accept](../docs/architecture.md#answering-in-time).
 A node that has just woken or started also takes over 2 s for some requests that are not yet owed an answer, in HTTP/2 too. After the longest freeze
 `/readyz` failed on two cores as well.

@@ -526,7 +526,7 @@ The counts are those of the round. It made 11.0 million calls, and all were sent
 |---|---|---|---|
 | 1. Every answer for a slot is the same, for ever | the [complete searches](../docs/checker.md#what-is-proved); `verdict chaos`; `test/amnesia_test.go`, `test/crash_test.go` | 25,363,857 | 0 |
 | Exactly one proposal wins, and wins again on a retry | the same; `test/race_test.go` | 9,809,296 | 0 |
-| Nothing confirmed is lost: every node reads it back | the same; the [simulation](../docs/simulation.md#what-is-judged) | 14,252,700 | 0 |
+| Nothing confirmed is lost: every node reads it back | the same; the [simulation](../docs/checker.md#simulation) | 14,252,700 | 0 |
 | 2. The decided value was proposed for that slot | the searches; `verdict chaos` | 2,850,540 | 0 |
 | 3. "Undecided" is never said once anyone was told | the searches with reads; Porcupine in `verdict chaos` | 1,863,570 | 0 |
 | 4. A majority that is up for 5 s answers within 2 s | `verdict chaos`; `verdict check --progress`, [complete at small sizes](../docs/checker.md#progress) | 25,686,718 | **751** |
@@ -607,7 +607,7 @@ The audit did not repeat these. They were measured on this commit or earlier one
 them.
 
 - **Slow disks or links.** Promise 4 names no speed, but it holds only while a majority is [quick
-  enough](../docs/failures.md#how-slow-is-still-up): flushes of up to 250 ms, or of 200 ms over round trips of 100. At 450 ms
+  enough](../docs/promises.md#how-slow-is-still-up): flushes of up to 250 ms, or of 200 ms over round trips of 100. At 450 ms
   with a node down, one or two calls in a run are refused. Over HTTPS, a sudden 450 ms at the peak left 800 to 20,000
   requests late or refused in each of three runs (`verdict chaos slow-disks --tls`, on eight shared cores).
 - **Slow two-core machines, at the peak over HTTPS** ([journal](handshake-storms.md#what-the-third-design-kept)). A
@@ -749,7 +749,7 @@ half of the load homed in the callers' region and half in the next. That one was
 moved away meanwhile, and back afterwards. Then a machine was destroyed and replaced, two were killed, and a third was frozen for 6 s.
 
 **Run 1's schedule was wrong.** It had the disks first, and took a third 42 s after two had been rolled back, before they were ready. So 119 groups
-stopped for good, as [failures.md](../docs/failures.md#needs-an-operator) says that they will, and nothing was owed from then on or read back. The later runs have
+stopped for good, as [failures.md](../docs/failures.md#a-group-waits-after-reboots) says that they will, and nothing was owed from then on or read back. The later runs have
 the same faults, with the disks last and each waiting for `/readyz`. Nobody else has checked that change.
 
 Run 3 was ended by hand after three minutes of collapse, in which `node replace` had given up with a `503`. A second signal then killed its recorders

@@ -3,7 +3,7 @@
 A packet or a flush costs more than the decision in it, so a small machine must batch. The first answer was a budget of
 writes for each core, tuned where packets are dear. Where they are cheap it held every hop on a core that was two-thirds
 idle: seven of a proposal's eight milliseconds. **Now output leaves once for each round trip to the nearest neighbour**
-([the rule](../docs/flow-control.md#one-rule-for-batching)), which follows the price of a packet with no flag.
+([the rule](../docs/architecture.md#answering-in-time)), which follows the price of a packet with no flag.
 
 ## A core for each node
 

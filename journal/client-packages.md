@@ -10,7 +10,7 @@ frozen. [sdk/README.md](../sdk/README.md) has the rules and the present figures.
 |---|---|---|
 | the Go client's stream | saves the hop to the slot's home; but the map, the placement and a private format would be written and kept in step three more times | no |
 | gRPC | a large dependency in each language, and its policies of retry and hedging differ between them | no |
-| only [the proxy](../docs/proxy.md) | one more process to deploy | kept, for other languages |
+| only [the proxy](../docs/clients.md#the-proxy) | one more process to deploy | kept, for other languages |
 | **the public interface, over HTTP/2** | a node forwards the call, and hides a failing *replica*; the package need only hide a failing *endpoint* | kept |
 
 Only the last two were built. Node and Java need nothing beyond their standard library. Python needs `h2`, and has one

@@ -20,7 +20,7 @@ with Verdict's for 9 s. Each p99 is one run's, of proposals after its first seco
 
 ## On fifty machines
 
-**The figures from here on are of a still earlier design,** `3629457`, before HTTP/2, the present [store](../docs/store.md) and the present [flow control](../docs/flow-control.md).
+**The figures from here on are of a still earlier design,** `3629457`, before HTTP/2, the present [store](../docs/architecture.md#the-store) and the present [flow control](../docs/architecture.md#answering-in-time).
 They have not been taken again.
 
 Fifty virtual machines of two cores, in five zones, hold the 1,000 replicas of 200 groups. Up to five more, of eight
@@ -133,4 +133,4 @@ processes, each with a prefix and seed of its own.
 
 [workloads/README.md](../workloads/README.md#a-full-store) shows how to read old slots and to read all back,
 [the journal](store-speed.md#the-method) how the two clusters took turns, and
-[failures.md](../docs/chaos.md#on-machines-of-your-own) how to log faults.
+[failures.md](../docs/checker.md#fault-runs) how to log faults.

@@ -129,7 +129,7 @@ These stay weaker, because the product promises less or has other rules:
 - **A connection without a credential may begin 2,048 requests, where it was 16.** All strangers together may reserve 64 MiB, where it was 16 and an uncounted MiB for each connection.
 - **After a crash, 3% of new slots may need the disk.** The old test asked for one slot, after each of 40 crashes.
 - **The simulator no longer follows `restore-files` with a block image, unless the node has started in between.** It gives a copy of the files instead. With its counters restored and no reboot, an
-  image that is as new as they are [cannot be detected](../docs/failures.md#cannot-be-detected), so seed 6637 demanded what is not promised. The judge is unchanged. The rule is a little wider than
+  image that is as new as they are [cannot be detected](../docs/promises.md#cannot-be-detected), so seed 6637 demanded what is not promised. The judge is unchanged. The rule is a little wider than
   its reason: it also leaves out an image that is older than the restored counters, and one that follows a reboot. Other steps draw both, with counters that were not restored just before.
 
 ## Known issues that became ordinary tests
@@ -161,7 +161,7 @@ The test of markers in a recovery now demands the seals, and its old case is tha
 | | In seeds with a change of members, or with more nodes than a group has seats, the simulator's Go client chooses its cluster before the first fault, where it could do so during one. | With such a list a new client may now [have to wait](bugs/left-over-map-chose-the-cluster.md), which is a known issue with its own test. In the other seeds it chooses under the faults again, but lists no spare machines. It is never pinned. |
 | 11, 12 | The tolerances of the handshake test and of the retry tests rose with their rules. | They can fall only with the rules, which are among the README's known issues. The retry tests now allow no more than their rules take: a read takes an abandoned vote up within 1.5 round trips, and a silent rival's slot after 1 s. [A shorter wait](bugs/failing-links-on-slow-disks.md) caused duels. |
 | 13 | Tests of outcomes under overload went with their rules. | Those about twice the capacity are back, for full links. Their limits on waiting are missed, and are known issues. That of groups without a majority beside others is back, and [found a bug](bugs/hung-groups-took-every-place.md). An empty line between requests is still refused, as [the pages say](../docs/clients.md#http), and `TestAnEmptyLineBetweenRequestsIsRefusedAndDecidesNothing` holds it to that. To skip it would take a second parser beneath `net/http`, whose mistakes would cut bytes from values. |
-| 9, 10 | The simulator draws no double rollback while a node may exit, and CI runs seeds 1 to 3,000. | The checker covers the first. [More seeds](../docs/simulation.md#when-a-seed-fails) are run by hand. |
+| 9, 10 | The simulator draws no double rollback while a node may exit, and CI runs seeds 1 to 3,000. | The checker covers the first. [More seeds](../docs/checker.md#simulation) are run by hand. |
 | 21 | One schedule for six machines was split. | It needs separate machines. |
 | 22 | Jobs skip on small machines. | CI's summary names each job that it skipped. |
 | | Only `.ci/run all` hunts each planted bug from the foot of the ladder. | Every run hunts it in its rung, with shrinking and replay. |

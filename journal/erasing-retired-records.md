@@ -4,7 +4,7 @@
 count, a digest, a sketch and a set hash of its records, and the scrub condemns a store whose records do not add up to those. The bytes are also in both
 logs, and the names in the change log. Groups share the tables, but each gets its marker at a moment of its own.
 
-[docs/store.md](../docs/store.md#erasing-what-is-retired) has the steps and today's figures. All times here are from a machine with a load of 80 to 115 on 32 cores.
+[The last section](#how-long-an-erasure-takes) has the times. All times here are from a machine with a load of 80 to 115 on 32 cores.
 
 ## Keeping the sums right
 
@@ -39,9 +39,23 @@ Before that change such a node held 0.81 of an empty one's rate, in one run. Its
 
 ## A hundred million under the peak
 
-[The docs](../docs/store.md#erasing-what-is-retired) have the runs. On one core both aims are missed if as many records remain, because the cut must hash 100 million records beside the callers.
+[The published figures](#how-long-an-erasure-takes) have the runs. On one core both aims are missed if as many records remain, because the cut must hash 100 million records beside the callers.
 Only sums that are kept for each range of names would avoid that.
 
 - **The first seconds had a p99 of 28 to 42 ms,** in five runs of five. The command's estimate read 2,000 records in each of 200 groups at once. With the groups spread over a second,
   the first two seconds after the command had 10 and 36 ms on one core, so that was not the whole cause.
 - **A cut offers its core every 64 records.** By itself that took the p50 from 2.6 ms to 1.2 and 1.4, against 1.1 with no erasure. The disk's noise hid the p99.
+
+## How long an erasure takes
+
+| records on the node | retired | until no file has them | measured on |
+|--:|--:|--:|---|
+| 17 million | one, just written | 3 s | three nodes of one core, idle |
+| 100 million | all of them | 14 s | three nodes of one core, under the peak |
+| 200 million | 100 million | 155 s on two nodes, and over 170 s on the third | the same, with the old tables in memory |
+| 200 million | 100 million | 100 s | the same, on a node with three cores and `GOMAXPROCS=4` |
+| 2.5 billion | 100 million | 100 s with four cores, if the disk reads 100 MB a second | **extrapolated:** as many records are read |
+
+These are single runs of release 0.2.0, on a very busy virtual machine (AMD EPYC). **On one core, a large erasure that leaves much behind takes over two minutes, and triples the p99:**
+in the third row the peak's p99 over 10 s was 2.4 ms before, and 4.5 to 13 ms meanwhile, with a median of 8.4. In the second it was 7.9 ms before and 4.8 meanwhile.
+With three cores a node it was 4.1 ms before, and 3.9 and 3.0 in the first 20 s; the rest of that run was not measured.

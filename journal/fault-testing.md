@@ -2,7 +2,7 @@
 
 The checker covers the pure core. It takes the store's word that a disk is current, and knows nothing of sockets,
 timers, the Go client or time. `verdict chaos` is for all that, and was written from the promises and the HTTP contract,
-by someone who wrote none of the service. [docs/chaos.md](../docs/chaos.md) lists what it judges.
+by someone who wrote none of the service. [docs/checker.md](../docs/checker.md#fault-runs) lists what it judges.
 
 ## Results
 

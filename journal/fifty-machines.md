@@ -2,7 +2,7 @@
 
 Everything had been built on five nodes. This is what broke at size. The machines were virtual, with two cores each, and
 their network ran through tunnels on those same cores. They differ in speed, so a single run is good to perhaps a fifth.
-These visits were before [HTTP/2](serving-http.md) and the present [flow control](../docs/flow-control.md).
+These visits were before [HTTP/2](serving-http.md) and the present [flow control](../docs/architecture.md#answering-in-time).
 [docs/performance.md](../docs/performance.md) has the latest figures.
 
 ## Ten times the machines gave less than three times the decisions
@@ -253,3 +253,23 @@ our count, and all their calls go to the one endpoint that comes first. The defa
 **Left as it is:** a node keeps links to 256 strangers at most. Among 1,000 nodes, most plain HTTP requests that go to a
 random node therefore open a connection to be forwarded, which takes two more round trips, or three with TLS. Forwarding
 through the same seat of every group would need only 199 links, but a second hop.
+
+## The published figures of a thousand nodes
+
+    verdict dev --nodes 1000 --port 20000                      # forms such a cluster
+    verdict bench peak --nodes 1000 --duration 15s --go-client # forms it, loads it, and checks every answer
+    go -C bench run . footprint                                # gives the plot below
+
+These figures are of an earlier design. On a virtual machine of 32 cores, 1,000 processes of one replica each form their 200 groups in 3 s, with their data in
+memory. They took the peak with no miss and no wrong answer, at a p99 of 3.7 and 4.6 ms through the Go client and of 7.5
+and 8.6 over HTTP. That takes 15 to 20 of the cores: beside seven cores of other work, HTTP had 201 ms. With all the data
+on one disk it is [far slower](fifty-machines.md#a-thousand-processes-on-one-machine).
+
+![What the mean node costs, against the size of the cluster](../docs/footprint.svg)
+
+Each node has one replica and the same load at every size. Idle, it keeps eight connections, sends 18 frames a second
+and uses under half a percent of a core, however many others there are. It has 30 to 38 MiB, about 24 of them the
+binary. The bump in the plot does not come from the cluster's size. A large local cluster gives each node one thread,
+and such a node sometimes starts with 8 MiB more, even among ten. The one thing that grows is the map, which takes 0.2
+MiB for 1,000 nodes. Forwarding opens links on demand, and they close after 30 s without use. No node has a
+part in every decision: a slot needs only its own group.

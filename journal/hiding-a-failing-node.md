@@ -140,7 +140,7 @@ Fewer threads lost clearly: 16, 29 and 14 with two, and 32, 29 and 33 with one.
 
 **Wrong guess: the proxy's garbage collector.** It runs for 1 to 3 ms in every 1.5 s. The load generator's ran 12 times a second, and its pauses
 counted as waits; it has had a ballast since `6b0a68b`. With that, the proxy added 0.33, 0.76 and 1.07 ms at `5abd433`, and
-[0.52 to 0.98](../docs/proxy.md#what-it-costs-and-what-it-hides) at `48d326d`. What is left is a second HTTP exchange, with two more processes to wake.
+[0.52 to 0.98](#the-published-figures-of-the-proxy) at `48d326d`. What is left is a second HTTP exchange, with two more processes to wake.
 
 ## The commits behind the published figures
 
@@ -150,3 +150,23 @@ The proxy's cost was taken at `48d326d`, in six runs of `peak` in turn. The p99 
 
 At `c341ec9d` we tried to take the cost again, on a machine with a load average near 100. The p99 was 8.0, 7.4 and 2.7 ms through the Go client, and 16.6, 4.8 and 6.8
 through the proxy. The load generator was itself up to 4.6 ms late, so that says nothing of the aim. The medians differed by 0.5 to 0.6 ms.
+
+## The published figures of the proxy
+
+`verdict bench WORKLOAD --deployed --duration 11s`, with `--proxy --http 1.1` or `--go-client`. Five nodes have a core each and
+mutual TLS, and the load and the proxy share the rest. The aims are at most 1 ms more at p99 than the Go client, and no wait over
+100 ms. Times are in ms, of [earlier builds](hiding-a-failing-node.md#the-commits-behind-the-published-figures), and no call was missed.
+
+| `peak`, six runs in turn on an idle machine | p50 | p99 of proposals |
+|---|---|---|
+| the Go client itself | 1.1 to 1.4 | 2.27 to 2.74 |
+| through the proxy | 1.6 to 1.8 | 3.16 to 3.45 |
+| **added** | 0.3 to 0.5 | **0.52 to 0.98** |
+
+That meets the aim with nothing to spare: [an earlier run](hiding-a-failing-node.md#behind-the-proxy) had 1.07. It includes the caller's own HTTP client.
+
+| through the proxy, five runs on a busy machine | longest wait of any call |
+|---|---|
+| `peak-kill` | 23 to 62 |
+| `peak-pause` | 14 to 64 |
+| `peak-cut-off` | 22 to 85 |

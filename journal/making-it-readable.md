@@ -203,7 +203,7 @@ After many changes, someone else did the same from a fresh clone of `a45b9dc`, w
 - CONTRIBUTING.md said to write a planted bug as a diff, and the output of `git diff` was answered with "the source has
   moved". The page now shows the form, and the error names it.
 - The command for a profile did not work against a node with TLS.
-- An example in [migrating.md](../docs/migrating.md) decided the very slot that the retry-or-void example uses, which
+- An example in [concepts.md](../docs/concepts.md#if-you-know-etcd-redis-or-dynamodb) decided the very slot that the retry-or-void example uses, which
   then printed something else than its page showed.
 - The search of etcd's Raft that finds nothing ran for six minutes, with no warning of that.
 - One row of the checker's table had gone stale: 390 outlines, where the page said 2,502.

@@ -80,3 +80,13 @@ Lost disks could leave 16 undecided slots before a kept result, and the action t
 | **write votes with a ballot below all real ones** | kept: the merge prefers any real record, and a read completes the rest |
 
 A survey now decodes every record, and carries the last one of each long log.
+
+## How long it takes
+
+A survey reads every record, to find damage. `apply` rewrites no sound record. At the first start, nodes copy only what they lack.
+These times are for five `verdict serve` processes that share three cores of one machine, with 200 groups and values of 200 bytes:
+
+| slots | directory | `survey` | `apply` | start, if nothing is lost | start, if three disks are lost |
+|--:|--:|--:|--:|--:|--:|
+| 10,000 | 16 MiB | 0.2 s | 0.4 s | 1.8 s | 2.3 s |
+| 1,500,000 | 422 MiB | 2.6 s | 0.7 s | 2.5 s | 33 s |

@@ -1,6 +1,6 @@
 # A lost disk at five replicas: proving by cases
 
-Read [docs/proof-by-cases.md](../docs/proof-by-cases.md) first: it says how the search works, and what an *outline* (there, an abstract state), an
+Read [docs/checker.md](../docs/checker.md#how-the-search-works) first: it says how the search works, and what an *outline* (there, an abstract state), an
 *alarm*, a *split* and a *leading* message are. This entry tells how we came to it. Times are processor seconds on a
 machine that was heavily shared, so read them as ratios. "5x2" is 5 replicas and 2 proposers.
 

@@ -11,7 +11,7 @@ Runs in turn differed by a tenth, so shares of one profile are firmer than times
 
 ## What was built
 
-[The manual](../docs/store.md) describes it. These were the choices.
+[The manual](../docs/architecture.md#the-store) describes it. These were the choices.
 
 | question | chosen | the other way, and why not |
 |---|---|---|

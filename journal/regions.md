@@ -147,10 +147,10 @@ recur on one machine. That cluster was overloaded too.
 
 ## On separate machines
 
-[docs/regions.md](../docs/regions.md#measured) has the table. Before there were rules (`9d2984a`, over HTTPS), callers in A, B and C
+[The last section](#the-published-figures) has the table. Before there were rules (`9d2984a`, over HTTPS), callers in A, B and C
 had a p50 of 72, 70 and 103 ms, and a p99 of 205 to 290, 260 to 483 and 173 to 320. At `8ea9411` the Go client's p99 was 37 to 43 ms in A and B,
 and HTTP/2's 48 to 83. These machines pass every packet through a tunnel, and a stock HTTP/2 client sends several for each
-call, where the Go client sends one for many ([batching](../docs/flow-control.md#one-rule-for-batching)).
+call, where the Go client sends one for many ([batching](../docs/architecture.md#answering-in-time)).
 
 ## Wrong guesses
 
@@ -169,3 +169,42 @@ The p99 on one machine is of `48d326d`, and the reads and the loss of a region a
 On one machine HTTP/2's tail was shortened after that, and those runs were not repeated.
 
 At `c341ec9d`, in runs of 11 s on a machine with a load average near 200, the p99 was 37.1, 34.8 and 35.6 ms through the Go client, and 35.9, 35.4 and 42.3 over HTTP/2.
+
+## The published figures
+
+Two nodes are in region A, two in B and one in C, with round trips of 30 ms (A-B), 60 (B-C) and 80 (A-C). The nearest
+majority is thus 30 ms from A and B, and 60 from C. Callers in each region use a prefix of their own, with mutual TLS, at
+3,000 decisions a second in all. `verdict bench regions --deployed` plays this on one machine, with one core a
+node. The figures here are of [earlier builds](regions.md#the-commits-behind-the-published-figures), and in ms.
+
+| three runs each | p50 | p99 | ballots a slot |
+|---|---|---|---|
+| through the Go client (`--go-client --duration 15s`) | 32.2, 31.7, 32.0 | **35.7, 34.1, 34.4** | 1.00 |
+| over HTTP/2 | 32.9, 32.8, 32.9 | **40.1, 37.9, 38.3** | 1.00 |
+
+The aim is a p99 of 37.5, which is 1.25 round trips. The Go client meets it, and HTTP/2 does not quite. Reads of earlier slots had a median
+of 0.5 ms over HTTP/2, and "undecided" one of 31.6 (one run each).
+
+On separate machines of two cores, a proposal waited this long, in ms. Each cell is the p50, and the least and
+greatest p99 of three runs.
+
+| callers in | A | B | C |
+|---|---|---|---|
+| **with rules, through the Go client** | 33, **39 to 42** | 33, **37 to 43** | 66, **84 to 88** |
+| **with rules, over HTTP/2** | 39, **70 to 83** | 37, **48 to 65** | 69, **78 to 92** |
+| etcd 3.7 with its leader moved to A | 103, 376 to 2,490 | 118, 214 to 290 | 159, 224 to 297 |
+
+A slot took 1.00 ballots. etcd's leader is short of processor time on such a machine, so its row shows more than distance.
+
+`verdict bench regions-cut-off --deployed --duration 26s` and `regions-power-loss` lose region A for 9 s, while callers in B and C make
+3,000 decisions a second on its prefix. Two round trips are then 120 ms for both. One run each, in ms; no answer was wrong or missing.
+
+| | longest wait, B and C | each second's p50, from the second on | B's p50 before, and 2 s after the return |
+|---|---|---|---|
+| cut off, Go client | 651, 503 | 124 to 126 | 62, 62 |
+| cut off, HTTP/2 | 457, 637 | 128 to 138 | 66 to 70, 66 |
+| without power, Go client | 415, 337 | 125 to 133 | 61 to 67, 62 |
+| without power, HTTP/2 | 307, 470 | 126 to 132 | 63, 63 |
+
+On the separate machines, after a loss of power, the longest wait was 0.7 s and the p50 126 to 134 ms. With the region frozen and cut off,
+`verdict home set` took 0.4 s under that load.

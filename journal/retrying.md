@@ -4,7 +4,7 @@ A call whose replica has failed must turn to another in time, and one whose repl
 round undoes the first. The earlier designs learned how long decisions usually take, acted when a call took longer, and
 then added excuses for each case in which that was wrong. **Now no timer learns that.** A node is suspected when a probe
 is late, messages are repeated when a connection has broken, and a replica begins no ballot while another's round is at
-work ([the rules](../docs/flow-control.md#one-way-to-retry), `880aa56`).
+work ([the rules](../docs/architecture.md#answering-in-time), `880aa56`).
 
 All of these timers [share one goroutine](admission.md#the-collapse-on-two-cores). With one each, they took a sixth of an overloaded node.
 
@@ -42,7 +42,7 @@ phases at 450 ms a flush are refused.
 
 ### The bound on slow disks
 
-The docs' figures for [how slow is still up](../docs/failures.md#how-slow-is-still-up) were of the old rules, so we took them again at
+The docs' figures for [how slow is still up](../docs/promises.md#how-slow-is-still-up) were of the old rules, so we took them again at
 `41792d7`. The first row is `verdict bench far-slow-disks --patience 3s`, and the others are that workload without its `delay`, and
 with another `ms`. Each cluster had four cores, and the three ran side by side, three times. No answer was wrong.
 
@@ -273,7 +273,7 @@ have spent a second on its handshake, so that was not built.
 
 **Wrong guess:** that four flushes and three round trips are the bound, which would allow 250 ms over the slowest links.
 They are, for one round. The three refusals there were for one slot, whose proposals came to four replicas one after
-another, and each overtook the round before. [The promise](../docs/failures.md#how-slow-is-still-up) now has its
+another, and each overtook the round before. [The promise](../docs/promises.md#how-slow-is-still-up) now has its
 conditions.
 
 ### A loss that was not there

@@ -60,7 +60,7 @@ The second row did not bear the first out, and the memory is a sure cost, so `21
 decide otherwise.
 
 The proxy has the same ballast, and there the gain shows: `peak --deployed --proxy --http 1.1` had a p99 of 5.9 and 6.5 ms
-without, and 3.8 and 4.1 with it and a node's other settings, in turn. [The ballast alone](../docs/proxy.md) gave 3.1 to 4.1.
+without, and 3.8 and 4.1 with it and a node's other settings, in turn. [The ballast alone](../docs/clients.md#the-proxy) gave 3.1 to 4.1.
 
 ## What the tail on one core is made of
 

@@ -64,7 +64,7 @@ Behind a link of 20 Mbit/s, 61 MB of values took 32 s and 73 MB on the wire. The
 
 **The aim of 500,000 records a second is met. The aim that the p99 at most doubles is missed: it rises four to five times.**
 
-One of [three nodes with 102 million records each](../docs/store.md#how-large-a-store-can-be) was wiped, once, at `26443a13`. They had one core each, TLS and one shared disk,
+One of [three nodes with 102 million records each](sorted-runs.md#the-figures-of-large-stores) was wiped, once, at `26443a13`. They had one core each, TLS and one shared disk,
 and their tables were dropped from the cache every second. The node was ready after 158.3 s and 102,272,005 records: 646,000 a second, in at most 423 MiB.
 An earlier refill of 100 million, on the busy machine with no load and no TLS, had taken 177 s.
 
@@ -110,7 +110,7 @@ since it was just larger than what a link keeps. So every node collected garbage
 The yield gains nothing there. With the sources' tables on a disk it took the p50 from 2.0 ms to 1.5, so it stays. Writing tables out every 256 KiB and not every 2 MiB took the p50 from 2.4 to 2.0; we chose 512.
 The receiver now rests for 160% of the time that it works.
 
-**On a disk the aim is still missed:** the p99 rises [2.5 to 4 times](../docs/store.md#how-large-a-store-can-be). With the sources' first scrub running too and a rest of 130%, it went from 2.8 ms to 15.8.
+**On a disk the aim is still missed:** the p99 rises [2.5 to 4 times](sorted-runs.md#the-figures-of-large-stores). With the sources' first scrub running too and a rest of 130%, it went from 2.8 ms to 15.8.
 In a trace, a source's commits were often slow at the disk. Other programs used that disk, and the p99 without any refill ranged from 2 to 20 ms, so we cannot say how much of the rest is ours.
 
 All those runs had pieces of 192 KiB. Pieces have 256 KiB again, and a link keeps buffers that are large enough for them. The smaller pieces had changed the timing of a test, and so shown

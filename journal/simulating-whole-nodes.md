@@ -2,7 +2,7 @@
 
 The checker drives the core. Three times as much code around it bears on safety, and was tested only with real sockets
 and real time. Of nine harmful bugs planted there the tests had missed three, and [a real one](whom-a-catch-up-waits-for.md)
-needed a million slots to show. [docs/simulation.md](../docs/simulation.md) describes what was built for that.
+needed a million slots to show. [docs/checker.md](../docs/checker.md#simulation) describes what was built for that.
 
 ## The options
 
@@ -108,7 +108,7 @@ had been clean some hundred commits earlier. None gave a wrong answer. All twelv
 | 68719 | A replica met damage in the middle of its round. Its node stayed up, so the others waited out that round. | A replica that stops, or whose disk holds its round up, says so. |
 | 10123 | A link had become 800 ms long, and was no longer suspected. Its minimum round trip was remembered for 5 s, so its rounds were waited for. | The minimum lasts a second. |
 | 67782, 88929, 93645, 74992 | The simulator's: flushes of half a second and more behind memtables of 4 KiB, and a start of 5 s on tables of 2 KiB. | See below. |
-| 16016, 91670 | The judge's: it owed answers after reboots, while a fifth node was in reach but could not be copied. [That waits by design](../docs/failures.md#whom-a-catch-up-waits-for). | The judge knows the case. |
+| 16016, 91670 | The judge's: it owed answers after reboots, while a fifth node was in reach but could not be copied. [That waits by design](../docs/failures.md#a-group-waits-after-reboots). | The judge knows the case. |
 
 **Small memtables.** Commits waited behind four memtables, which was 64 MiB as shipped and was 16 KiB here. We had excused
 any run with a slow flush, and that missed the ones on a slowed disk. The limit is now in bytes, and a flush makes one

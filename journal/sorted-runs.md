@@ -6,7 +6,7 @@ at a hundred million. Discarding a group wrote 25 to 38 times the group's size. 
 first in the key, and with the name first, one group could be read only by reading all.
 
 **The choice.** Size-tiered runs of our own, in `internal/store/runs`. A run is cut into files by name, and each file is ordered by
-group. That gives both the cut and the group. [docs/store.md](../docs/store.md#how-large-a-store-can-be) has today's figures.
+group. That gives both the cut and the group. [The last section](#the-figures-of-large-stores) has today's figures.
 
 All times here are from single runs, on three cores of a busy virtual machine. They vary by a third; counts are firm.
 The table of sizes in the docs was measured before three changes below: prefetching, the order of merges, and the halving of filters.
@@ -89,7 +89,7 @@ At 100 million records a node, the aims were 0.7 of an empty cluster's rate and 
 53, 49 and 41 thousand decisions a second against 69, 66 and 61, and a p99 of 18, 17 and 23 ms against 16, 14 and 15.
 **On a quiet machine the medians give 0.60 of the rate and 2.4 times the p99.**
 
-These are all the runs there, in order, of `26443a13` with TLS. [The docs](../docs/store.md#how-large-a-store-can-be) have the method.
+These are all the runs there, in order, of `26443a13` with TLS. [The published figures](#the-figures-of-large-stores) have the method.
 Stored names had 28 or 34 bytes, keys 16 and values 34, in 200 groups, and a node's directory took 11 GiB. Each empty cluster was new; the large one grew to 102 million.
 
 | | start, s | the peak's p50; p99; p99 of reads, ms | flat out, a second | its p99, ms | its reads a new slot | runs afterwards | resident at most, MiB | start after kills, s |
@@ -128,5 +128,60 @@ Each change below was added to the one above it, on 100 million records in twelv
   It is kept, since it replaces a shortcut that failed for names with several long prefixes.
 - **Not built:** one Bloom filter in front of all the small runs. It would speed up an empty store as much, and is one more filter that must never be wrong.
 
-[The docs](../docs/store.md#how-large-a-store-can-be) have the final runs, in which both aims are met. Those stores were filled anew, and had fewer runs than twelve, which is a part of the gain:
+[The published figures](#the-figures-of-large-stores) have the final runs, in which both aims are met. Those stores were filled anew, and had fewer runs than twelve, which is a part of the gain:
 on the store of nine runs, the old build made 63,000 decisions a second against 67,000 and 71,000, with 0.016 reads a slot and a p99 of 2.6 ms.
+
+## The figures of large stores
+
+Records have a random name of 40 bytes, a key of 16 and a value of 34, in 200 groups. Times are of the processor, from one run on a busy
+virtual machine (Intel Xeon), with the files in memory. They vary by a third, and with the number of runs at that moment.
+The last two columns, and the figures after this table, are of release 0.2.0 on an AMD EPYC. Those columns are without the more exact filters.
+
+    TMPDIR=/dev/shm go test ./internal/store -run - -bench LargeStore -benchtime 1x -timeout 1h -records 100000000
+
+| records on the node | 1 million | 10 million | 100 million | 500 million | 2.5 billion |
+|---|--:|--:|--:|--:|--:|
+| | measured | measured | measured | measured | **extrapolated** |
+| tables | 96 MB | 0.97 GB | 9.4 GB | 47 GB | 235 GB |
+| filters and indexes, bytes a record | 3.15 | 3.15 | 1.60 | 1.52 | 1.4 |
+| resident memory, at most | 250 MiB | 365 MiB | 617 MiB | 1,274 MiB | 4.3 GiB |
+| runs at that moment | 7 | 6 | 8 | 19 | about 14 |
+| adding a record, with all merges: µs | | 2.2 | 2.8 | 3.9 | 4.4 |
+| the same: bytes of tables written | | 199 | 381 | 438 | 550 |
+| a whole decision, over the next million: µs | 5.0 | 6.1 | 6.7 | 12.8 | 13 |
+| looking up a new slot: µs | 0.8 | 1.2 | 1.4 | 4.4 | 4 |
+| the same: reads | 0.001 | 0.001 | 0.005 | 0.012 | about 0.03 |
+| looking up a stored slot: µs | 7 | 8 | 12 | 29 | 30 |
+| from opening to having all filters | 0.1 s | 0.2 s | 0.2 s | 0.5 s | the time to read 3.5 GB |
+
+Until a table's filter is loaded, it costs each new slot a read; the newest are loaded first.
+
+With 100 million records **on a disk,** and nothing cached, all filters were loaded after 0.3 s, and a stored slot took 0.24 ms.
+
+**Three real nodes** were given the same tables, straight into their stores. Each had one core to itself on a very busy virtual machine (AMD EPYC).
+They used mutual TLS and shared one disk. Memory was not limited: their tables were dropped from the page cache every second.
+After each start, with the first scrub running, came 8 s of `verdict bench peak` and 8 s of `flat-random`, through the Go client, with random names that fall
+among the stored ones. An empty cluster ran in turn with the large one:
+
+| | empty | 100 million, mostly merged | ratio of the medians | empty | 113 million in nine runs | ratio |
+|---|---|---|--:|---|---|--:|
+| flat out, thousand decisions a second | 103, 81, 93 | 90, 67, 71 | 0.76 | 82, 79 | 67, 71 | 0.86 |
+| the peak's p99, ms | 2.6, 3.0, 2.8 | 2.1, 3.9, 3.0 | 1.1 | 2.6, 2.8 | 3.2, 3.0 | 1.1 |
+| from a start to ready, s | 0.1 | 0.8 | | 0.15 | 1.0, 0.5 | |
+| filters and indexes, MiB | 2 | 142 | | 1 | 176 | |
+| resident memory of a node, at most, MiB | 308 | 430 | | 287 | 461 | |
+
+Runs this short do not show the cost of the largest merges.
+
+**A node that returns** to 100 million tiny records on four cores, in single runs with TLS:
+
+    go test ./test -run - -bench Large -benchtime 1x -timeout 1h -large.records 100000000 -large.tiny
+
+| it has missed | it fetches | in | |
+|---|--:|--:|---|
+| 4 million at random, which no change log names | 4.02 million | 29 s | `-large.cores 4`, on AMD EPYC |
+| everything | 100.07 million | 38 s | `-large.rate 2000`, with all nodes on the same four cores of a Xeon |
+
+Full records are refilled at 1.5 million a second or more, and at 0.3 million on one core. **With three nodes the p99 meanwhile rises two to four times.**
+
+After a refill of 100 million records, during and after which nodes were killed, 20,000 random stored slots were read back, half of them from the refilled node alone. None was wrong.

@@ -10,7 +10,7 @@ It made the load for the old nodes too, through its own Go client. The last colu
 
 | series | new | old | what ran | seconds waited: new; old |
 |---|---|---|---|---|
-| 1 | `29f626cf` | `d01b7dfa` | [the first table](../docs/performance.md#on-one-machine), but for the dead node and the connections | **115**, 2, 2; 4, 7, 5 |
+| 1 | `29f626cf` | `d01b7dfa` | [the first table](#the-published-figures-of-020), but for the dead node and the connections | **115**, 2, 2; 4, 7, 5 |
 | 2 | `6a4bb391`, and etcd | `1b129bd` | 500 slots a second as deployed, and then plain text | **50**, 7, **321**; 5, 2, 0 |
 | 3 | `cbc73009`, and etcd | `d01b7dfa` | the dead node, the connections, and [the peak as deployed](the-last-comparison-with-etcd.md#as-deployed) | all under 0.4 |
 | 4 | `cbc73009`, and etcd | `1b129bd` | plain text again | **154**, **135**, 0; **79**, **55**, 0 |
@@ -77,3 +77,26 @@ In plain text on shared cores, on another machine. An aim is a multiple of etcd'
 | `peak-kill`, proposal p99, ms | 2,006 (1,018–2,017) | **4.0** (3.4–4.8) | **2.9** (2.9–3.6) | 0.02 ×: met | 7.8 (6.5–8.9) |
 | longest time with no decision, ms | 1,150 (1,061–1,532) | **3.6** (2.8–6.1) | **4.2** (4.1–4.3) | 0.1 ×: met | 5.6 (5.0–6.1) |
 | `flat-out`, decisions a second | 28,200 (24,900–28,500) | **48,100** (40,900–48,500) | **77,300** (73,700–80,600) | 1.5 × over HTTP: met; 4 × through the client: **missed**, 2.75 × | 21,800 (19,200–23,300) |
+
+## The published figures of 0.2.0
+
+Five nodes with TLS have a core each, and the load has seven more (`taskset -c 0-11`) of a virtual machine of 32 (AMD EPYC). The last row uses all 32. The nodes share one disk, and start empty.
+A build of disk format 4, from before the data path was rebuilt, and 0.2.0 ran in turn, three times. Each figure is the median, with the range. Every answer was checked, and none was wrong.
+
+| | `verdict bench` | seconds | format 4 | 0.2.0 |
+|---|---|--:|---|---|
+| **A proposal's p99, in ms** | | | | |
+| at 3,000 new slots a second | `peak --deployed` | 10 | 7.4 (5.8 to 8.1) | **2.7** (2.6 to 3.1) |
+| at 30,000, through the Go client | `peak --pin --tls --go-client --rate 30000` | 8 | 171 (88 to 627) | 7.1 (4.8 to 14.6) |
+| the same, after a node dies | `peak-kill`, likewise | 15 | 470 (305 to 925) | 14 (11 to 14) |
+| and after it returns | | | timed out at 5,000 in two runs; 262 | 18 (17 to 18) |
+| at 3,000, over 2,000 connections a node | `switch --deployed --http frames --connections 2000 --rate 3000` | 15 | 18 (13 to 58) | 2.6 (2.4 to 2.8) |
+| **Thousand decisions a second, with random names** | | | | |
+| single `PUT`s in HTTP/2 | `flat-random --deployed --http frames` | 15 | 24 (23 to 30) | 99 (61 to 99) |
+| the same with rivals, reads and mixed sizes | `flat-mixed --deployed --http frames` | 8 | 18 (14 to 19) | 59 (49 to 64) |
+| the Go client | `flat-random --deployed --go-client` | 10 | 42 (35 to 48) | 96 (90 to 123) |
+| batches | `flat-random --deployed --http batch` | 8 | 46 (45 to 46) | 95 (49 to 98) |
+| batches, with four cores a node | the same, with `--cores 4 --clients 8192` | 6 | 86 (86 to 87) | 212 (71 to 217) |
+
+The dead node and the 2,000 connections ran on a second machine. Release 0.2.0 missed no request. Its lowest rates are all of one round, in which other tenants took processor time from the machine.
+Runs this short count their first second, which is the slowest, and only the smaller merges of tables.

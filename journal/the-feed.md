@@ -36,7 +36,7 @@ Not built: all five replicas sending whole records, which is five times the byte
 
 ## Figures
 
-`go test ./test -run - -bench Feed -benchtime 1x`, on eight pinned cores of a virtual machine whose other 24 had a load of 35 to 160. [docs/feed.md](../docs/feed.md#what-it-costs) has the table.
+`go test ./test -run - -bench Feed -benchtime 1x`, on eight pinned cores of a virtual machine whose other 24 had a load of 35 to 160. [The last section](#the-figures-of-020) has the table.
 
 - With Go maps for the slots that were given lately, the serving node spent 5.5 µs on a decision, and 2.5 of that in look-ups. One flat table of hashes and one copy less made that 2.6 and 0.8.
   These are from one profile each, on clusters of five and of three nodes. The machine's noise hides any gain in the rate: before, 94,000 to 99,000 a second against 114,000 to 125,000
@@ -92,3 +92,15 @@ The reads were hedged to all five replicas. Each gave a rival's round one second
 For a large value, a replica now waits one second longer for every eight ballots, up to four seconds. A longer wait alone, tried with a step of four ballots, still took 110 rounds.
 So during that wait a replica also disregards a long round trip and suspicion, which the duel itself causes. A broken connection still ends the wait.
 The cost: if a rival freezes in such a duel, callers of that slot may be refused for up to four seconds.
+
+## The figures of 0.2.0
+
+These figures are of release 0.2.0: `go test ./test -run - -bench Feed -benchtime 1x`, with mutual TLS and the Go client, on eight cores of a very busy virtual machine (AMD EPYC). A delay counts from the sending of the proposal.
+
+| | delay at p50 | at p99 | processor time of all nodes |
+|---|---|---|---|
+| 200 watchers of 1,000 shards, 100 changes a second; five nodes of one core, three runs | 3 to 5 ms | 6 to 11 ms | 0.5 to 1.0 cores more than with none |
+| one consumer, flat out at 95,000 to 127,000 a second; three nodes of two cores, four runs | 15 to 20 ms | 54 to 95 ms | 33 to 49 µs a decision |
+| no consumer, flat out at 122,000 a second; one run | | | 38 µs |
+
+One consumer caught up at 230,000 to 265,000 decisions a second from a cursor, and at 420,000 to 525,000 from the beginning.

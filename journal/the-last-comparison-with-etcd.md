@@ -75,7 +75,7 @@ Under the fault etcd's p99 is [one or two of its callers' timeouts](measuring.md
 - **On separate machines waits are several times as long,** and [longer again in HTTP/2 or over many connections](../docs/performance.md#on-fifty-machines). Etcd was not run there.
 - **A node's death shows over HTTPS.** As deployed the p99 is then eight to ten times the healthy one, and we have not traced why.
 - **An HTTP request that is sent to a frozen node** waits for its caller's own timeout. The Go client, the
-  [client packages](../sdk/README.md) and [the proxy](../docs/proxy.md) hide that.
+  [client packages](../sdk/README.md) and [the proxy](../docs/clients.md#the-proxy) hide that.
 - **Callers in HTTP/1.1 can outrun a node** with their handshakes: see [what is not always kept](../docs/promises.md#not-always-kept).
 
 Races, two nodes failing, twice capacity and machines of one core were compared only

@@ -15,7 +15,7 @@ The generator itself takes 7 µs a request (`BenchmarkGenerator`), and tops out 
 
 ## Result
 
-Three runs of each in turn, with the commands of [the manual](../docs/performance.md#on-one-machine). The middle column is from an earlier series, whose runs all took 10 s.
+Three runs of each in turn, with the commands of [the published figures](the-comparison-repeated.md#the-published-figures-of-020). The middle column is from an earlier series, whose runs all took 10 s.
 
 | | `d01b7dfa` | `877dfe0f` | `a9b69494` | aim |
 |---|---|---|---|---|
@@ -107,5 +107,5 @@ The figures above are from before those fixes. These are of `21d62ee` and `71ec3
 So the peak's p99 is about 2 ms longer, as it was in an earlier comparison, and which fix causes that has not been traced. The other medians are within the old ranges, and no run had a late or a refused proposal.
 A later comparison with `fa8194e`, made in the same way, gave 5.4 (4.5 to 6.1) and 8.0 (6.5 to 10.2) ms for the peak's p99. Flat out it gave 31,300 (24,900 to 35,100) and 28,500 (27,500 to 32,800) decisions a second,
 so the fixes probably cost about a tenth of the capacity.
-In availability, a group now [waits](../docs/failures.md#whom-a-catch-up-waits-for) after two reboots with another node away, and a majority that is moved to new disks at once
+In availability, a group now [waits](../docs/failures.md#a-group-waits-after-reboots) after two reboots with another node away, and a majority that is moved to new disks at once
 needs an operator. A node that starts in a minority refuses even the decisions that it knows. [Each bug's entry](README.md#bugs) has its own cost.

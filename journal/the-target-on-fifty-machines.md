@@ -79,3 +79,17 @@ It now counts from the first. With the freeze of 0.5 s, two more runs missed no 
 The rule has a price. If a node fails while the others lag by 400 to 600 ms, a quiet client's calls take 2 to 3.3 s for a while, where they took 1.8 at most.
 
 All these runs took 103 core-hours.
+
+## The published figures of faults
+
+The load was the target's, from 32 Go clients. The figures are of proposals on the affected groups, in one run. All its 5,000,817 decisions were read back unchanged.
+
+| in ms | p99 of the first 5 s | of the next 5 | of the 5 after the return | longest gap at any sender |
+|---|--:|--:|--:|--:|
+| two machines of one group freeze for 10 s | 36 | 31 | 20 | 40 |
+| the 17 nodes of a zone are killed for 12 s | 40 | 39 | 62 | 44 |
+
+The target allows a gap of 1 s, and a p99 of 50 ms after five seconds. Two other cases missed it:
+
+- **A zone that was cut off silently** for 15 s left the p99 of each second at 100 to 1,500 ms, and at up to 1,200 while the zone caught up. Three calls of 10 million timed out, and no decision was lost.
+- **With 4,000 Go clients,** 0.3.0 did not recover from a frozen majority.

@@ -22,7 +22,7 @@ fixes by kind. The full list is here, in the words of its day. Many of these bug
 - A disk that a node has since replaced is behind when it comes back after a reboot: at the same `--data` too, and after a start without any volume.
 - A node that cannot write its lasting counter does not start, and stops if that happens later. **Before the upgrade,** if a node has been warning of that, set `XDG_STATE_HOME` to a writable directory that lasts.
 - Data in a lower layer of overlayfs, as in an image, counts as a copy at its first start. It passed for current then, and for a copy at the next.
-- The [store](../docs/store.md) no longer uses Pebble, except to convert old data. A decision writes its value to the log once, and not twice.
+- The [store](../docs/architecture.md#the-store) no longer uses Pebble, except to convert old data. A decision writes its value to the log once, and not twice.
 - A running node writes its counters again if they are deleted, as by logind.
 - Empty disks never found a cluster. Five new machines could found one a second time, and decide its slots again. **A new cluster now needs [`verdict bootstrap`](../docs/deploy.md#3-found-the-cluster), once:** add it to scripts that make clusters.
   A cluster that has run needs nothing, but run the command once to get its record. `verdict dev`, the compose file and the chart do it for you.
@@ -59,11 +59,11 @@ fixes by kind. The full list is here, in the words of its day. Many of these bug
 - Any number of Python clients work under gevent, and a forked worker need not be able to read its client's files. `AsyncClient` works after a fork, and on a new event loop.
 - `once` records a failure [only if the action declares one](../docs/once.md#what-counts-as-a-failure), in all four languages. A payment whose reply was cut was recorded as failed for ever.
   An action can also declare that nothing happened. To return nothing is the empty result.
-- [After a restore](../docs/once.md#after-a-restore) that kept only some of a name's slots, `once` goes on from the last. It could run again, and return another request's result.
+- [After a restore](../docs/once.md#seals-retirements-and-restores) that kept only some of a name's slots, `once` goes on from the last. It could run again, and return another request's result.
 - Python and Node refuse a key or a fencing number of the wrong type. A Python client may be closed in a signal handler.
 - No client takes an answer that is cut short, or that does not name its cluster. Java could return part of a value, and the packages a web server's page.
 - The packages no longer take a proxy's own `404` or `302` to mean that nothing was proposed.
-- A client [always knows its cluster](../docs/clients.md#whole-answers-from-one-cluster), so an address that has passed to another cluster gives no second winner. New tokens name their cluster.
+- A client [always knows its cluster](../docs/clients.md#naming-the-cluster), so an address that has passed to another cluster gives no second winner. New tokens name their cluster.
 - A node draws the key of a proposal that has none from the kernel, so copies of one snapshot draw different keys.
 - The Go client and the proxy go on when a certificate that they have renewed is revoked, and leave a node whose certificate is.
 - `revoked` in `access.yaml` also takes SHA-256 fingerprints, for a certificate that shares its serial number with another.

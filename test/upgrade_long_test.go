@@ -15,7 +15,7 @@ import (
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
-// These follow docs/upgrading.md, with later releases made from this source. Package upgrade has the earlier releases.
+// These follow docs/members.md, with later releases made from this source. Package upgrade has the earlier releases.
 
 // buildRelease returns a binary named v9 whose formats are newer by the given steps.
 func buildRelease(t *testing.T, disk, wire int) string {

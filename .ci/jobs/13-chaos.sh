@@ -1,4 +1,4 @@
-# A fixed share of the fault runs in docs/chaos.md: the scripted ones, and the
+# A fixed share of the fault runs in docs/checker.md: the scripted ones, and the
 # first seeds. A failure names a directory that holds its timeline, logs and data.
 #: lane deadlines
 #: least 8

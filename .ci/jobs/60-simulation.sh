@@ -1,4 +1,4 @@
-# A fixed set of seeds must keep every promise, and each planted bug must be found. See docs/simulation.md.
+# A fixed set of seeds must keep every promise, and each planted bug must be found. See docs/checker.md.
 #: lane computing
 #: least 8
 #: packages ./cmd/simulate ./internal/lab/sim/world

@@ -1,5 +1,5 @@
 // Package idempotency is net/http middleware that runs a handler at most once for each Idempotency-Key, and gives
-// every retry the first response. docs/idempotency.md has the rules, which the packages for Python and Node share.
+// every retry the first response. docs/once.md has the rules, which the packages for Python and Node share.
 package idempotency
 
 import (

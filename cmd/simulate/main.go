@@ -1,5 +1,5 @@
 // Command simulate runs whole clusters in a deterministic simulation, and judges them against
-// Verdict's promises. It is a developer's tool, run from the source tree. See docs/simulation.md.
+// Verdict's promises. It is a developer's tool, run from the source tree. See docs/checker.md.
 package main
 
 import (

@@ -1,4 +1,4 @@
-# docs/kubernetes.md explains the choices made here.
+# docs/deploy.md explains the choices made here.
 
 # The output of `verdict init`, and later of `verdict node map`: --set-file clusterFile=cluster.yaml.
 # It says which pods there are. There is no other count of replicas.
@@ -21,7 +21,7 @@ revoked: [] # serial numbers of certificates
 
 proxy:
   # Each of these clients gets a ConfigMap RELEASE-proxy-NAME, with a patch that adds the sidecar to a caller's pods.
-  # It gives a caller in any language the Go client's retries, and hides a failing node; docs/proxy.md has the figures. It is
+  # It gives a caller in any language the Go client's retries, and hides a failing node; docs/performance.md has the figures. It is
   # off since it is one more process in each pod. Name the clients whose language has no package (journal/client-packages.md).
   clients: []
 

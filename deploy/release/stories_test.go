@@ -22,7 +22,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 )
 
-// These follow docs/kubernetes.md.
+// These follow docs/deploy.md.
 
 func TestInstallUpgradeLoseAVolumeGrowShrinkAndGrowUnderLoad(t *testing.T) {
 	c := newCluster(t)

@@ -7,7 +7,7 @@
 **Cause.** Admission counted calls and no bytes, so seconds of data queued in each connection. Then every timer fired: calls went to a second
 replica, rounds sent their values again, and repair fetched what was still in the queues. Heartbeats waited behind all that, so links were given up.
 
-**Fix.** Each link has [a window](../../docs/flow-control.md#one-rule-for-full-links), sized by what it has lately delivered, and calls wait for room in it.
+**Fix.** Each link has [a window](../../docs/architecture.md#answering-in-time), sized by what it has lately delivered, and calls wait for room in it.
 It uses the echoes that frames always had, so the protocol is unchanged. The hundred callers now get 77 a second, and small calls beside them are all answered.
 
 What else was tried, on a simulated clock, at twice the capacity of 100 Mbit/s:

@@ -9,7 +9,7 @@ protocol stayed at 4. A node of that commit might misread them.
 survive like any lost message. Each flag is set only while its sender catches up, so the older node copies nothing from it until then. A page of the
 older node reads as having no flag set, which is all that it could ever say.
 
-A new number would have had the two refuse each other altogether, and ended rolling upgrades. [The rule](../../docs/upgrading.md#for-those-who-change-a-format) now says so.
+A new number would have had the two refuse each other altogether, and ended rolling upgrades. [The rule](../../CONTRIBUTING.md#changing-a-format) now says so.
 
 **Test.** `TestEveryReleaseIsUpgradedToThisSourceUnderLoad` runs that commit beside the present source. It does not make a replica catch up from one that is catching up.
 

@@ -8,7 +8,7 @@ package and from one run of the command line to the next.
 **Cause.** Answers named no cluster, and the Go client kept to whichever answered first.
 
 **Fix.** Every answer names its cluster, and every request the one that it means. A client asks all its endpoints before
-its first call, and fails if they disagree: see [the rule](../../docs/clients.md#whole-answers-from-one-cluster).
+its first call, and fails if they disagree: see [the rule](../../docs/clients.md#naming-the-cluster).
 Operators' commands do the same, since an import decides slots too. A caller can pin the cluster.
 
 **What is left.** A client knows only its list and what the endpoints say, and in three cases that is the same for a wrong cluster as for a right one.

@@ -11,7 +11,7 @@ import (
 
 // These stories have deadlines judged, so they run one at a time.
 
-// It follows docs/upgrading.md. Two of the nodes come back empty, as for a new disk format.
+// It follows docs/members.md. Two of the nodes come back empty, as for a new disk format.
 func TestAnUpgradeUnderLoadBreaksNoPromise(t *testing.T) {
 	r := startCluster(t).record()
 	for _, node := range strings.Split("abcde", "") {

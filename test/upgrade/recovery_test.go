@@ -22,7 +22,7 @@ func (c *cluster) recoverStep(ctx context.Context, name rune, args ...string) *e
 	return cmd
 }
 
-// recover follows docs/recovery.md, and kills each node's apply later and later until one ends.
+// recover follows docs/backup.md, and kills each node's apply later and later until one ends.
 func (c *cluster) recover() {
 	plan := []string{"recover", "plan"}
 	for _, name := range c.Members {

@@ -8,7 +8,7 @@
 {{- end }}
 {{- /* Its pods would go on running, under the same names and on the same volumes as this chart's. */}}
 {{- if lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name }}
-  {{- fail (printf "stop every node first, with `kubectl -n %s delete statefulset %s`, which keeps the volumes; see \"Upgrading from a StatefulSet\" in docs/kubernetes.md" .Release.Namespace .Release.Name) }}
+  {{- fail (printf "stop every node first, with `kubectl -n %s delete statefulset %s`, which keeps the volumes; see \"Upgrading from a StatefulSet\" in CHANGELOG.md" .Release.Namespace .Release.Name) }}
 {{- end }}
 apiVersion: v1
 kind: ConfigMap

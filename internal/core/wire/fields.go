@@ -16,7 +16,7 @@ import (
 type Number = protowire.Number
 
 // Required is the least number of a field that must be understood. A later release may write such a field only once
-// the cluster map has reached its format level: see docs/upgrading.md.
+// the cluster map has reached its format level: see CONTRIBUTING.md.
 const Required = 1000
 
 // ErrTooNew reports a field that must be understood, and is not.

@@ -23,7 +23,7 @@ const (
 	doubted
 )
 
-// A majority is sound within the bounds of "How slow is still up" in docs/failures.md.
+// A majority is sound within the bounds of "How slow is still up" in docs/promises.md.
 const (
 	longestFlush    = 250 * time.Millisecond // over links of up to nearDelay
 	nearDelay       = 5 * time.Millisecond

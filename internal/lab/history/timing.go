@@ -34,7 +34,7 @@ type Reach struct {
 	// Served: it is awake and connected to one and the same majority of voters,
 	// who are connected to each other.
 	Served []Span
-	// Impaired: the same, but that majority may be slower than docs/failures.md allows for, lose packets,
+	// Impaired: the same, but that majority may be slower than docs/promises.md allows for, lose packets,
 	// have had damaged files, or stand beside a seat that is changing hands.
 	Impaired []Span
 	// Voting: it is served, and must be a voter itself.

@@ -1,6 +1,6 @@
 // Package sim runs whole clusters in a deterministic simulation: the shipped nodes and Go
 // client, on a simulated clock, scheduler, network and disks. A seed draws the cluster, the
-// load, the faults and the product's constants. docs/simulation.md describes it.
+// load, the faults and the product's constants. docs/checker.md describes it.
 //
 // This package starts one process for each seed, and searches and shrinks. Package overlay
 // builds the program of that process, which is package world.

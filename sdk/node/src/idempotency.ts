@@ -1,4 +1,4 @@
-// Express middleware that runs a handler at most once for each Idempotency-Key. docs/idempotency.md has the rules.
+// Express middleware that runs a handler at most once for each Idempotency-Key. docs/once.md has the rules.
 import {createHash} from 'node:crypto';
 import type {IncomingMessage, OutgoingHttpHeaders, ServerResponse} from 'node:http';
 import {unescape} from 'node:querystring';

@@ -460,7 +460,7 @@ func (a action) slowDisk() {
 	a.strikeWith(f, a.nodes...)
 }
 
-// slowAllDisks makes a cluster that is otherwise well as slow as docs/failures.md allows. That time
+// slowAllDisks makes a cluster that is otherwise well as slow as docs/promises.md allows. That time
 // passes is no reason for a second ballot, though a reader meets each vote, or for a refusal.
 func (a action) slowAllDisks() {
 	if len(a.everyHit) > 0 || hook.Starved {

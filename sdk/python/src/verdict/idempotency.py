@@ -4,7 +4,7 @@
     app.add_middleware(ASGIMiddleware, client=verdict.AsyncClient(), prefix="payments/keys/", customer=customer_of)
 
 `customer_of` gets the request's environ or scope. It names the authenticated caller, or returns None to refuse the request.
-A replay does not reach the application, so it must not take a caller's word. docs/idempotency.md has the rules.
+A replay does not reach the application, so it must not take a caller's word. docs/once.md has the rules.
 """
 import asyncio
 import hashlib
