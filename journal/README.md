@@ -216,7 +216,13 @@ Older entries use some words that the code has [since given up](making-it-readab
 
 | then | now |
 |---|---|
-| the mark | the rollback counter |
+| the mark, the rollback counter; the lasting counter | the volatile commit counter; the persistent one |
+| the books, their keeper; a steward | retention, and its coordinator; the coordinator of moves |
+| a ticket | a command token |
+| a refuge | a fallback directory |
+| a tripwire | a truncation mark |
+| a bridge | a gap filler |
+| shunned; to falter | avoided; to be lossy |
 | an heir, a newcomer | a learner before its grant, and a new holder afterwards |
 | a stranger | an unauthenticated caller, an unverified connection, or a node of another cluster |
 | an operator's word | a `vouch`, or another override |
