@@ -183,6 +183,13 @@ func (g *Gaps) offer(ctx context.Context, batch []byte) (result Imported, _ erro
 	if err := json.Unmarshal(batch, &fillers); err != nil {
 		return result, err
 	}
+	slots := make([]string, len(fillers))
+	for i, d := range fillers {
+		slots[i] = d.Slot
+	}
+	if err := g.node.Retention().Claim(ctx, slices.Values(slots)); err != nil { // a further restore may have overtaken the opening
+		return result, err
+	}
 	var offering errgroup.Group
 	offering.SetLimit(fillersAtOnce)
 	answers := make([]node.Result, len(fillers))

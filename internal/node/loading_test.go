@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
@@ -130,5 +131,27 @@ func TestAReplicaThatMissedAnUnclaimedDecisionIsNotLoadedWithAnother(t *testing.
 	c.expectLoad("b")
 	for at := range c.members {
 		c.expect(at, read("b"), node.Decided, "imported")
+	}
+}
+
+// An opening that a further restore has overtaken goes on filling gaps, whose real records may be in that restore's tables.
+func TestAGapIsFilledOnlyUnderAClaim(t *testing.T) {
+	c := startClosed(t)
+	c.expect(0, propose("pay/once/17", "k", "once/2 result"), node.Won, "once/2 result")
+	c.eventually(func() error {
+		return c.members[0].Retention().NoteRestoredLogs(t.Context(), []retention.LogEnd{{Slot: "pay/once/17", Size: len("once/2 result")}})
+	})
+	c.eventually(func() error {
+		return admin.NewGaps(t.Context(), c.members[0].Node).FillAll(t.Context(), seal.Prefix(""))
+	})
+	c.takeTables()
+	var claims retention.Claims
+	c.eventually(func() (err error) {
+		claims, err = c.members[1].Retention().Claims(t.Context())
+		return err
+	})
+	c.expect(1, read("pay/once/1"), node.Decided, "once/2 result")
+	if !claims.Cover("pay/once/1") {
+		t.Error("a table could be loaded over a filler that is under way")
 	}
 }
