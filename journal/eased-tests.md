@@ -474,4 +474,6 @@ A second reader found that our first form also passed over a wrong status, and t
 
 In one regrouping seed a new holder was killed after its claim, and so came to count as a lost disk. Two others were rolled back, and all lost power. The nodes then asked for a `vouch` for that holder, as the manual says.
 The simulated operator refused, since it vouches only for disks that have lost nothing, and took "counts as lost" for "has lost". It now vouches for such a disk if more than a minority count as lost.
-The seed, the judge and its deadline are unchanged, and that run now recovers. This change has had no second reader.
+The seed, the judge and its deadline are unchanged, and that run now recovers.
+A second reader found it as strict. Every real loss clears the mark, so no vouch is dishonest, and nothing changes while only a minority counts as lost, which is all that the manual promises to survive unaided.
+The count is of machines and not of one group's holders, so with more than five machines a needless wait for that vouch could pass.
