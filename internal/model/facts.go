@@ -7,6 +7,7 @@ import (
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 )
 
 // What the lemmas look at: disks, messages, and what a replica says of itself.
@@ -71,6 +72,8 @@ type member struct {
 	isBehind, admits bool
 	// spared is set if the node has had two machines.
 	spared bool
+	// sweeps is set if the replica would now sweep the first slot's span, and so vote for its seal.
+	sweeps bool
 }
 
 func memberOf(each check.Node) any {
@@ -92,6 +95,9 @@ func memberOf(each check.Node) any {
 			m.decisions[slot] = record.Proposal
 		}
 	}
+	if n.group.Seal && n.replica.Markers().StageOf(span) == seal.Closed {
+		_, m.sweeps = n.replica.BeginSweep(span)
+	}
 	m.records[0] = underMarker(m.records[0], n.disk.durable.stage())
 	m.epoch[m.seat] = header.Epoch[m.seat]
 	return m
@@ -106,6 +112,8 @@ type word struct {
 	proposal paxos.Proposal
 	homes    paxos.HomesID
 	turns    paxos.Turns
+	// closedFor has the node to which a voter's page promises the seal of that span, if any.
+	closedFor nodeSet
 }
 
 // wordsOf returns the words of a message. One about a run has those of the single messages that it stands for.
@@ -118,14 +126,18 @@ func wordsOf(sent check.Message) any {
 		return words
 	}
 	m, _ := replica.DecodeMessage(0, 0, bare(sent.Body)) // its receiver will object
-	return []word{wordOf(sent.From, m)}
+	w := wordOf(sent.From, m)
+	if m.Kind == replica.Page && m.Page.End && m.Page.Standing == replica.Current && m.Pull.Closed.StageOf(span) != seal.Open {
+		w.closedFor = 1 << sent.To
+	}
+	return []word{w}
 }
 
 func wordOf(from int, m replica.Message) word {
 	if m.Dispute != "" {
 		m.Kind = 0 // no ballot has chosen a conflict
 	}
-	return word{speaker{from, m.Seat, m.Epoch}, m.Kind, slotIndex(m.Slot), m.Ballot, m.Proposal, m.Homes, m.Turns}
+	return word{speaker{from, m.Seat, m.Epoch}, m.Kind, slotIndex(m.Slot), m.Ballot, m.Proposal, m.Homes, m.Turns, 0}
 }
 
 // binds reports whether w is a promise or a vote.

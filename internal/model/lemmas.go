@@ -15,7 +15,7 @@ func (g *group) argument() check.Argument {
 	lemma := func(name string, holds func(facts) error) check.Lemma {
 		return check.Lemma{Name: name, Check: func(nodes, sent []any) error { return holds(facts{g.Replicas, nodes, sent}) }}
 	}
-	return check.Argument{Node: memberOf, Message: wordsOf, Lemmas: []check.Lemma{
+	lemmas := []check.Lemma{
 		lemma("a disk is behind until it has caught up", facts.gapsAreAdmitted),
 		lemma("an incarnation votes only once a majority knows of it", g.incarnationsAreKnown),
 		lemma("what was said is remembered or fenced", facts.wordsAreKept),
@@ -25,7 +25,11 @@ func (g *group) argument() check.Argument {
 		lemma("no ballot overrules one that could still choose", facts.acceptsAreSafe),
 		lemma("a decision has a majority of votes in one ballot", facts.decisionsWereChosen),
 		lemma("every majority holds the decision", facts.decisionsAreHeld),
-	}}
+	}
+	if g.Seal {
+		lemmas = append(lemmas, lemma("a seal has the promises of a quorum", facts.sealsHaveQuorums))
+	}
+	return check.Argument{Node: memberOf, Message: wordsOf, Lemmas: lemmas}
 }
 
 // gapsAreAdmitted is what lets others count a source as it describes itself.
@@ -122,6 +126,25 @@ func (g *group) phasesHaveQuorums(f facts) error {
 	for w := range f.firsts(replica.Decided) {
 		if !slices.ContainsFunc(accepts, func(a *word) bool { return a.proposal == w.proposal && backed(w, replica.Accepted, a) }) {
 			return fmt.Errorf("%s announced %s without the votes of a majority", nodeName(w.node), proposalText(w.proposal))
+		}
+	}
+	return nil
+}
+
+// sealsHaveQuorums is phasesHaveQuorums for the ballot of a seal, whose promises are pages.
+func (f facts) sealsHaveQuorums() error {
+	for m := range f.voters {
+		if !m.sweeps {
+			continue
+		}
+		promised := paxos.Seats(0).With(m.seat)
+		for w := range f.words {
+			if w.closedFor.has(m.node) && !m.fences(&w.speaker) {
+				promised = promised.With(w.seat)
+			}
+		}
+		if promised.Len() <= f.size/2 {
+			return fmt.Errorf("%s would vote for the seal, with the promises of only %d seats in their present incarnations", nodeName(m.node), promised.Len())
 		}
 	}
 	return nil

@@ -95,6 +95,21 @@ func TestTheTraceOfABrokenLemmaIsWrittenWhileTheSearchGoesOn(t *testing.T) {
 	t.Error("the search ended, and had not named a trace")
 }
 
+// Samples do not take this bug as far as a broken promise, so it is not in the table. A broken lemma fails a check too.
+func TestAPlainCheckFindsAForgottenPromiseOfASeal(t *testing.T) {
+	t.Parallel()
+	bug, err := plant.Load("testdata/forgotten-promise-counts-for-a-seal.diff")
+	if err != nil {
+		t.Fatal(err)
+	}
+	caught, err := bug.HuntIn(t.Context(), t.TempDir(), "replicas=5 proposers=1 move seal prompt no-joins")
+	if err != nil {
+		t.Fatal(err)
+	} else if want := "the lemma that a seal has the promises of a quorum"; caught.Trace.Property != want {
+		t.Fatalf("the trace breaks %s, want %s", caught.Trace.Property, want)
+	}
+}
+
 // These need five replicas, where only the proof by cases is complete.
 func TestTheProofOfALostDiskFailsOnAWeakFence(t *testing.T) {
 	t.Parallel()

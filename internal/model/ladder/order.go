@@ -75,6 +75,7 @@ func hardCases() []rung {
 		narrow(swarmSamples, shipments[:1]), part(2, narrow(pairSamples, shipments[1:])),
 		byCases(seals), byCases(retirements), sampledInPlain(swarmSamples, byCases(lossUnderSeal)), sampledInPlain(5*swarmSamples, byCases(overtakenSweep)),
 		part(2, rungs(swarmSamples, troubledSeals[:1])), part(2, rungs(pairSamples, troubledSeals[1:2])), rungs(pairSamples, troubledSeals[2:]),
+		part(4, rungs(pairSamples, moveUnderSeal)),
 		byCases(parkings), eager(byCases(parkingsOfFive)), leftOut(eager(byCases(costlyParkings))), rungs(swarmSamples, troubledParkings[:1]),
 		part(2, rungs(pairCalms/2, parkingCalms[:1])), part(2, rungs(2*pairCalms, parkingCalms[1:])),
 		byCases(spareMachines), part(8, rungs(2*swarmSamples, moreMachines[:1])), rungs(2*swarmSamples, moreMachines[1:2]), part(2, rungs(2*swarmSamples, moreMachines[2:4])),

@@ -135,6 +135,8 @@ var retirements = withoutJoins([]Scenario{
 var (
 	// A source of a seal's copy has forgotten.
 	lossUnderSeal = withOneRead([]Scenario{{Replicas: 3, DiskLosses: 1, Wipes: true, Seal: true}})
+	// A source of a seal's copy hands its seat on. Only at five replicas can its new holder miss the promise.
+	moveUnderSeal = withoutJoins([]Scenario{{Replicas: 5, Proposers: 1, Move: true, Seal: true, Prompt: true}})
 	// A retirement overtakes a sweep.
 	overtakenSweep = withOneRead([]Scenario{{Replicas: 3, Retries: 1, Seal: true, Retire: true}})
 )
