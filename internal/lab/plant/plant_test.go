@@ -2,6 +2,7 @@ package plant_test
 
 import (
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -13,9 +14,17 @@ func TestEveryBugStillFitsTheSource(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	others, _ := filepath.Glob("testdata/*.diff") // the pattern is well formed
+	for _, path := range others {
+		bug, err := plant.Load(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		bugs = append(bugs, bug)
+	}
 	for _, bug := range bugs {
 		if err := bug.Apply("../../..", map[string]string{}); err != nil {
-			t.Errorf("make bugs/%s.diff match the source: %v", bug.Name, err)
+			t.Errorf("make %s.diff match the source: %v", bug.Name, err)
 		}
 	}
 }
