@@ -173,10 +173,8 @@ func newBooksCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if settled, err := cluster.Settle(cmd.Context()); err != nil {
+			if err := cluster.Settle(cmd.Context()); err != nil {
 				return err
-			} else if !settled {
-				cmd.PrintErrln("warning: the node runs an older release, so the order of a command that has failed may yet appear")
 			}
 			all, err := cluster.Books(cmd.Context())
 			if err != nil {

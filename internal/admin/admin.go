@@ -85,9 +85,7 @@ func exportPath(group uint32, prefix, after string) string {
 // Import proposes a JSON array of decisions.
 func (c *Client) Import(ctx context.Context, batch []byte, keys Keys) (Imported, error) {
 	query := url.Values{"identity": {keys.Identity}, "verbatim": {fmt.Sprint(keys.Verbatim)}, "plain": {fmt.Sprint(keys.Plain)}, "joined": {fmt.Sprint(keys.Joined)}}
-	if keys.Doubt { // a node of release 0.2.0 refuses the parameter
-		query.Set("doubt", "true")
-	}
+	query.Set("doubt", fmt.Sprint(keys.Doubt))
 	return decode[Imported](c.callAny(ctx, http.MethodPost, "/v1/import?"+query.Encode(), batch))
 }
 

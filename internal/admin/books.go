@@ -30,18 +30,10 @@ func (c *Client) Books(ctx context.Context) (Books, error) {
 
 const settlePath = "/v1/books/settle"
 
-// Settle is [retention.Coordinator.Settle]. It reports false if the node is of a release that cannot do that.
-func (c *Client) Settle(ctx context.Context) (settled bool, _ error) {
+// Settle is [retention.Coordinator.Settle].
+func (c *Client) Settle(ctx context.Context) error {
 	_, err := c.callAny(ctx, http.MethodPost, settlePath, nil)
-	if lacksRoute(err) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
-func lacksRoute(err error) bool {
-	r, refused := errors.AsType[*refusal](err)
-	return refused && r.status == http.StatusNotFound
+	return err
 }
 
 // Estimate returns about how many slots a span has.
@@ -136,9 +128,7 @@ func (c *Client) SetRule(ctx context.Context, rule retention.Rule) (retention.Ru
 // ConfirmRule is SetRule if confirm returns nil. It fails if another command sets or unsets the prefix's rule from the start of the call on.
 func (c *Client) ConfirmRule(ctx context.Context, rule retention.Rule, confirm func() error) (retention.Rule, error) {
 	t := cmdtoken.New(c.Timeout)
-	if _, renewed, err := c.present(ctx, t, settlePath, nil); lacksRoute(err) {
-		return rule, errors.New("the node runs an older release, whose rules also delete names without a date; upgrade every node first")
-	} else if !renewed && err != nil {
+	if _, renewed, err := c.present(ctx, t, settlePath, nil); !renewed && err != nil {
 		return rule, fmt.Errorf("nothing was done: %w", err)
 	}
 	if err := confirm(); err != nil {

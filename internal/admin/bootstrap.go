@@ -237,10 +237,7 @@ func isLasting(err error) bool {
 
 // hint returns the likely cure for an error that lasts.
 func (f *founding) hint(err error) string {
-	switch r, refused := errors.AsType[*refusal](err); {
-	case refused && r.status == http.StatusNotFound:
-		return ". If that is a node of an earlier release, upgrade the cluster first"
-	case refused && r.status == http.StatusBadRequest && f.Access.TLS == nil:
+	if r, refused := errors.AsType[*refusal](err); refused && r.status == http.StatusBadRequest && f.Access.TLS == nil {
 		return ". If the nodes run with --tls, give --ca and an administrator's --credential"
 	}
 	return ""

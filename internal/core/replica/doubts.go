@@ -25,7 +25,7 @@ import (
 // Each pull names the doubts that its sender knows of, and the page repeats them. A page counts only if they are still the
 // same, and when they change, every seat is asked again. The cursors stay, so that brings only what is new.
 //
-// A source of release 0.2.0 gives no boot id and repeats no doubts: lastrelease.go makes up for both.
+// A source older than release 0.3.0 gives no boot id and repeats no doubts, so its pages never count.
 
 // Doubts stands for the doubts that a replica knows of. Others only repeat it. It is empty only if a source has dropped it.
 type Doubts string

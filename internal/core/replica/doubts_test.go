@@ -5,37 +5,30 @@ import (
 	"testing"
 )
 
-func TestACatchUpEndsBesideSourcesOfTheLastRelease(t *testing.T) {
+// Such pages would hide a loss of their source's disk.
+func TestACatchUpCountsNoPageOfRelease020(t *testing.T) {
 	g, all := formGroup(t), strings.Split(names, "")
-	g.lastRelease = "bc"
 	for range 2 { // after the second reboot, nobody claims at once
 		for _, name := range all {
 			g.command("restart", []string{name, "unknown"})
 			g.command("flush", []string{name})
 		}
 	}
-	for range 6 {
-		g.command("pull", append([]string{"a"}, all...))
-		g.command("run", all)
-	}
-	if !g.members[0].Voting() {
-		t.Errorf("a does not vote:\n%s", &g.transcript)
+	for _, tooOld := range []string{"bc", ""} {
+		g.tooOld = tooOld
+		for range 6 {
+			g.command("pull", append([]string{"a"}, all...))
+			g.command("run", all)
+		}
+		if votes := g.members[0].Voting(); votes != (tooOld == "") {
+			t.Fatalf("beside the old sources %q, a votes: %v\n%s", tooOld, votes, &g.transcript)
+		}
 	}
 }
 
-// This is testdata/an_old_page_of_an_empty_disk_does_not_count, where e runs release 0.2.0.
-func TestAnOldPageDoesNotOutlastALossAtASourceOfTheLastRelease(t *testing.T) {
+// b's page is made while its disk is put back, and arrives only after e's loss.
+func TestALatePageDoesNotCount(t *testing.T) {
 	g := formGroup(t)
-	g.lastRelease = "e"
-	g.tell("restart e unknown; flush e; backup e; catch-up e a b c d; backup a; propose a x; run a b e; drop")
-	g.tell("restart a restored unknown; restart b empty behind; catch-up a b c d; catch-up b c d e")
-	g.waitsForB("restart e restored unknown; catch-up a c d e")
-}
-
-// b runs release 0.2.0. Its page is made while its disk is put back, and arrives only after e's loss.
-func TestALatePageOfTheLastReleaseDoesNotCount(t *testing.T) {
-	g := formGroup(t)
-	g.lastRelease = "b"
 	g.tell("restart e unknown; flush e; backup e; catch-up e a b c d; backup a; propose a x; run a b e; drop")
 	g.tell("restart a restored unknown; restart b empty behind; catch-up a b c d; pull a b; deliver b")
 	late := g.inFlight
@@ -44,10 +37,9 @@ func TestALatePageOfTheLastReleaseDoesNotCount(t *testing.T) {
 	g.waitsForB("run a b; try-end a")
 }
 
-// e runs release 0.2.0, and is put back twice to the same snapshot.
-func TestASecondLossAtASourceOfTheLastReleaseIsANewDoubt(t *testing.T) {
+// e is put back twice to the same snapshot.
+func TestASecondLossAtASourceIsANewDoubt(t *testing.T) {
 	g := formGroup(t)
-	g.lastRelease = "e"
 	g.tell("restart e unknown; flush e; backup e; restart a unknown; restart e restored unknown; catch-up a c d e")
 	if missing := g.members[0].Missing(); missing != seats([]string{"b"}) {
 		t.Fatalf("a has yet to copy %05b", missing)

@@ -20,9 +20,9 @@ func (r *Replica) givesNotice() bool {
 	return r.reticent && !r.learner && r.incarnation().Term < r.header.Term && r.size() == paxos.MaxSeats
 }
 
-// lacksNotice reports whether a page's sender has yet to flush this replica's notice. Release 0.2.0 never will.
+// lacksNotice reports whether a page's sender has yet to flush this replica's notice.
 func (r *Replica) lacksNotice(m *Message) bool {
-	return r.givesNotice() && m.Page.Succession.Granted[r.header.Seat].Term < r.header.Term && !r.lastRelease.seats.Has(m.Seat)
+	return r.givesNotice() && m.Page.Succession.Granted[r.header.Seat].Term < r.header.Term
 }
 
 // keepNotice stores that a seat was granted, unless the replica knows more already.

@@ -89,13 +89,6 @@ func TestANoticeIsNotWaitedForOnceItsSeatHasMovedOn(t *testing.T) {
 	}
 }
 
-func TestAMoveEndsBesideSeatsOfTheLastRelease(t *testing.T) {
-	g := formGroup(t)
-	g.lastRelease = "abd"
-	g.tell("restart f empty reticent; catch-up f a b c d")
-	g.hasSaid("f votes: true")
-}
-
 func (g *group) hasSaid(line string) {
 	g.t.Helper()
 	if !strings.Contains(g.transcript.String(), line) {

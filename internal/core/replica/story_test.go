@@ -84,8 +84,8 @@ type group struct {
 	runs       storyRuns
 	requests   replica.RequestID
 	transcript strings.Builder
-	// lastRelease names the nodes whose pages are those of release 0.2.0, which drops the doubts of a pull and gives no boot id.
-	lastRelease string
+	// tooOld names the nodes whose pages are those of release 0.2.0, which drops the doubts of a pull and gives no boot id.
+	tooOld string
 }
 
 type member struct {
@@ -321,9 +321,8 @@ func (g *group) deliver(senders, receivers string) (delivered int) {
 		if err != nil {
 			g.t.Fatal(err)
 		}
-		if m.Kind == replica.Page && strings.Contains(g.lastRelease, nameOf(m.From)) {
+		if m.Kind == replica.Page && strings.Contains(g.tooOld, nameOf(m.From)) {
 			m.Pull.Doubts, m.Page.Unclaimed, m.Page.Succession.Granted = "", 0, replica.Epoch{}
-			m.NameProcess(g.members[m.From-1].boots)
 		}
 		g.members[m.To-1].Receive(&m)
 		g.collect(int(m.To - 1))

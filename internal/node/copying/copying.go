@@ -382,7 +382,6 @@ func (g *Group) TakePage(out *mesh.Batch, m *replica.Message) {
 	earlier := s.fetch != nil && (s.cancel != nil || m.Pull.Probe || m.Pull.After != s.after)
 	s.synced.flushed, s.copied.flushed = g.syncedWith(m.Seat), g.onDisk(m.Seat, s.copied) // before its cursor moves
 	merges := m.Pull.After == g.replica.Header().Cursors[m.Seat]
-	m.NameProcess(g.node.Links.Process(m.From))
 	g.TellUnfit(now) // the replica may claim at the end of this page
 	g.countEntries(m.Page, g.owner.Merge(out, m))
 	g.noteSource(s, m, now)

@@ -31,7 +31,7 @@ func (rs *Replicas) AllowForRestart() {
 	})
 	var draining []uint32
 	for _, got := range n.RPC.AskEach(ctx, asked, topicDrains, nil) {
-		// Release 0.2.0 refuses the question, so the map's word stands.
+		// If a node cannot answer the question yet, the map's word stands.
 		if r := wire.NewReader(got.Body); !errors.Is(got.Err, mesh.ErrSilent) && (got.Err != nil || r.Bool()) {
 			draining = append(draining, got.From)
 		}

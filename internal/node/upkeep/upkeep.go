@@ -113,17 +113,16 @@ type stepQuestion struct {
 }
 
 func (a *Agent) askForStep(ctx context.Context, step Step, id uint32) error {
-	var question []byte // release 0.2.0 gives no stamp, and needs none
 	earlier := cmdtoken.Age(ctx)
-	if stamp, err := cmdtoken.StampOf(ctx, a.mesh, id); err == nil {
-		question, _ = json.Marshal(stepQuestion{stamp, earlier}) // numbers always encode
-	} else if errors.Is(err, mesh.ErrSilent) {
+	stamp, err := cmdtoken.StampOf(ctx, a.mesh, id)
+	if err != nil {
 		return err
 	}
+	question, _ := json.Marshal(stepQuestion{stamp, earlier}) // numbers always encode
 	if err := cmdtoken.Check(ctx); err != nil && step != Withdraw {
 		return errLate
 	}
-	_, err := a.mesh.RPC.AskWhile(ctx, id, string(step), question, func(waited time.Duration) bool { return waited < stepPatience+mesh.RPCTimeout })
+	_, err = a.mesh.RPC.AskWhile(ctx, id, string(step), question, func(waited time.Duration) bool { return waited < stepPatience+mesh.RPCTimeout })
 	return err
 }
 
@@ -133,17 +132,15 @@ var errLate = errors.New("the command came too late; run it again")
 var undoneBy = map[Step]Step{Announce: Undrain, Park: Undrain, Undrain: Park}
 
 func (a *Agent) hearStep(step Step, question []byte) error {
-	given := time.Now()
-	if len(question) > 0 {
-		var q stepQuestion
-		if err := json.Unmarshal(question, &q); err != nil {
-			return err
-		}
-		age, good := a.tokens.Age(q.Stamp)
-		if given = time.Now().Add(-age - q.Earlier); !good {
-			return errLate
-		}
+	var q stepQuestion
+	if err := json.Unmarshal(question, &q); err != nil {
+		return err
 	}
+	age, good := a.tokens.Age(q.Stamp)
+	if !good {
+		return errLate
+	}
+	given := time.Now().Add(-age - q.Earlier)
 	a.mu.Lock()
 	overtaken := a.taken[undoneBy[step]].After(given)
 	if !overtaken {
