@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // A process may have thousands of clients, which all dial at once when the nodes restart. If their handshakes put it
@@ -40,10 +42,7 @@ func (g *dialGate) enter(ctx context.Context, opened *atomic.Int64) {
 		return dials >= freeDials || dials >= freeSpareDials && opened.Load() > before
 	}
 	for ctx.Err() == nil && isFull() && g.lag() > maxDialLag && isFull() {
-		select {
-		case <-time.After(retryInterval/2 + rand.N(retryInterval)):
-		case <-ctx.Done():
-		}
+		sleep.For(ctx, retryInterval/2+rand.N(retryInterval))
 	}
 	g.dials.Add(1)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 func newWaitToStopCommand() *cobra.Command {
@@ -54,10 +55,8 @@ It takes no lock: stop one node at a time.`,
 					cmd.PrintErrln("Waiting:", why)
 					said = why
 				}
-				select {
-				case <-ctx.Done():
+				if !sleep.For(ctx, time.Second) {
 					return ctx.Err()
-				case <-time.After(time.Second):
 				}
 			}
 		},

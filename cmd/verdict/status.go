@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 const clearScreen = "\x1b[H\x1b[2J"
@@ -74,10 +75,8 @@ func (o *statusOptions) run(cmd *cobra.Command) error {
 		if ctx.Err() == nil {
 			cmd.PrintErr(message)
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, time.Duration(max(1, view.Refresh))*time.Second) {
 			return nil
-		case <-time.After(time.Duration(max(1, view.Refresh)) * time.Second):
 		}
 	}
 }

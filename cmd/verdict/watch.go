@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/textfile"
 	"github.com/verdict-project/verdict/internal/process"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 type watchOptions struct {
@@ -204,10 +206,8 @@ func (o *watchOptions) save(out io.Writer, cursor string) error {
 	if err != nil {
 		return fmt.Errorf("save the cursor: %w", err)
 	}
-	if folder, err := os.Open(filepath.Dir(o.cursorFile)); err == nil {
-		_ = folder.Sync() // which not every system can do
-		folder.Close()
-	}
+	folder, _ := filepath.Split(path)
+	_ = vfs.SyncDir(vfs.Default, cmp.Or(folder, ".")) // which not every system can do
 	return nil
 }
 

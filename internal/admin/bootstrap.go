@@ -18,6 +18,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // Founding a cluster. The argument is in replica/founding.go, and it takes three things of this file on trust:
@@ -74,10 +75,7 @@ func (b Bootstrap) Run(ctx context.Context) (founded bool, err error) {
 		if last = next; b.Waiting != nil && next.outcome == pending {
 			b.Waiting(next.why)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(max(pause, min(time.Since(began), askPatience))): // a large cluster is asked less often
-		}
+		sleep.For(ctx, max(pause, min(time.Since(began), askPatience))) // a large cluster is asked less often
 	}
 }
 

@@ -22,10 +22,10 @@ import (
 
 	strict "github.com/go-json-experiment/json"
 
-	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/transport/stream"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // Page is a node's answer to a request for a group's decisions.
@@ -274,7 +274,7 @@ func (e Exporter) ToFile(ctx context.Context, path string, resume bool) (at Posi
 	if _, err := os.Lstat(path); at.Skipped > 0 && !errors.Is(err, fs.ErrNotExist) { // it may be the last copy of the skipped groups
 		at.Beside = path + ".incomplete-" + rand.Text()[:8]
 	}
-	return at, access.RenameDurably(private, cmp.Or(at.Beside, path))
+	return at, vfs.RenameDurably(private, cmp.Or(at.Beside, path))
 }
 
 func lockPartial(partial, path string) (unlock func(), err error) {

@@ -77,37 +77,15 @@ func (f RecordFile) Read(context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return record, f.syncName() // its writer may have been killed before it did
+	return record, vfs.SyncDir(vfs.Default, filepath.Dir(string(f))) // its writer may have been killed before it did
 }
 
 // Create implements [RecordPlace].
-func (f RecordFile) Create(_ context.Context, record []byte) error { return f.write(record, os.Link) }
+func (f RecordFile) Create(_ context.Context, record []byte) error {
+	return vfs.Publish(string(f), record, 0o644, os.Link)
+}
 
 // Replace implements [RecordPlace].
 func (f RecordFile) Replace(_ context.Context, record []byte) error {
-	return f.write(record, os.Rename)
-}
-
-func (f RecordFile) write(record []byte, publish func(from, to string) error) error {
-	draft, err := os.CreateTemp(filepath.Dir(string(f)), ".new-")
-	if err != nil {
-		return err
-	}
-	defer func() { _ = os.Remove(draft.Name()) }() // a draft that is left does no harm
-	_, err = draft.Write(record)
-	if err := errors.Join(err, draft.Chmod(0o644), draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	if err := publish(draft.Name(), string(f)); err != nil {
-		return err
-	}
-	return f.syncName()
-}
-
-func (f RecordFile) syncName() error {
-	dir, err := vfs.Default.OpenDir(filepath.Dir(string(f)))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return vfs.Publish(string(f), record, 0o644, os.Rename)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node/cmdtoken"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/node/upkeep"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // This file has the checks before nodes are declared lost. Their rule is in upkeep/witness.go.
@@ -85,7 +86,7 @@ func objectionToLoss(ctx context.Context, n *node.Node, ids []uint32) UpkeepResu
 		} else if said.Agreed && agreed {
 			return UpkeepResult{}
 		}
-		if agreed = said.Agreed; (agreed || time.Since(began) < objectionPatience) && mesh.Sleep(ctx, upkeep.LinkMends) {
+		if agreed = said.Agreed; (agreed || time.Since(began) < objectionPatience) && sleep.For(ctx, upkeep.LinkMends) {
 			continue
 		}
 		if len(said.Silent) == 0 {

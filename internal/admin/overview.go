@@ -18,6 +18,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/process"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // The overview shows the state of each node and group, and which nodes can safely be stopped.
@@ -60,10 +61,8 @@ func Report(ctx context.Context, n *node.Node, tally func() Tally) {
 		})
 	})
 	for before, then := tally(), started; ; {
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, sampleInterval) {
 			return
-		case <-time.After(sampleInterval):
 		}
 		after, now := tally(), time.Now()
 		rates.Store(new(after.since(before, now.Sub(then))))

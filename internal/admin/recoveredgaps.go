@@ -17,8 +17,8 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/node/retention"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // A recovery can leave gaps in a log of once (package oncelog), whose real records an export may still hold. So a log is
@@ -221,7 +221,7 @@ func (j *job) begin(ctx context.Context, try func(context.Context) error) *job {
 		j.due, j.done = time.Now().Add(readPatience), make(chan struct{})
 		go func() {
 			for try(ctx) != nil {
-				if !mesh.Sleep(ctx, fillPause) {
+				if !sleep.For(ctx, fillPause) {
 					return
 				}
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node/cmdtoken"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/node/upkeep"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // Upkeep is a command about some nodes, and the last segment of its route.
@@ -139,10 +140,8 @@ const objectionPatience = 6 * time.Second
 func lastingObjection(ctx context.Context, view Overview, survey func() Overview, names []string) string {
 	why := view.objection(names)
 	for began, before := time.Now(), ""; why != "" && why != before && time.Since(began) < objectionPatience; {
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, upkeep.LinkMends) {
 			return why
-		case <-time.After(upkeep.LinkMends):
 		}
 		view = survey()
 		before, why = why, view.objection(names)

@@ -98,7 +98,7 @@ func (f *folder) Put(ctx context.Context, name string, fill func(io.Writer) erro
 	}
 	err = f.publish(ctx, draft, f.path(name))
 	if err == nil || errors.Is(err, fs.ErrExist) { // the winner may have been killed before it synced the name
-		if err := f.syncDir(f.dir); err != nil {
+		if err := vfs.SyncDir(f.fs, f.dir); err != nil {
 			return err
 		}
 	}
@@ -115,18 +115,10 @@ func (f *folder) make() error {
 		return err
 	}
 	for dir := f.path("."); f.fs.PathDir(dir) != dir; dir = f.fs.PathDir(dir) {
-		_ = f.syncDir(f.fs.PathDir(dir)) // a parent need not be readable
+		_ = vfs.SyncDir(f.fs, f.fs.PathDir(dir)) // a parent need not be readable
 	}
 	f.made = true
 	return nil
-}
-
-func (f *folder) syncDir(path string) error {
-	dir, err := f.fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // isHeld tells a lock that another has from one whose file could not be made.

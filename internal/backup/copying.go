@@ -19,6 +19,7 @@ import (
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/store/codec"
 )
 
@@ -33,15 +34,6 @@ func (s Share) has(group uint32) bool { return int(group)%max(s.Among, 1) == s.I
 
 // sharePause is how often one copy looks for what another has done.
 const sharePause = time.Second
-
-func pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
-	}
-}
 
 // completeTables returns all the tables, once this copy has written its share of them, and the others theirs.
 func (b Backup) completeTables(ctx context.Context, set tableSet) ([]table, error) {
@@ -58,8 +50,8 @@ func (b Backup) completeTables(ctx context.Context, set tableSet) ([]table, erro
 			return nil, fmt.Errorf("%w: %s has been deleted. Run the same command again", ErrDamaged, set.indexName(missing[0]))
 		}
 		b.Waiting(fmt.Sprintf("%d groups have no table yet, such as one of share %d/%d", len(missing), int(missing[0])%b.Share.Among+1, b.Share.Among))
-		if err := pause(ctx, sharePause); err != nil {
-			return nil, err
+		if !sleep.For(ctx, sharePause) {
+			return nil, ctx.Err()
 		}
 	}
 	tables, err := b.findTables(ctx, set, false)
@@ -113,8 +105,8 @@ func (b Backup) help(ctx context.Context) error {
 			return b.copyShare(ctx, all[0].Tables)
 		}
 		b.Waiting(fmt.Sprintf("share 1/%d has not begun the backup", b.Share.Among))
-		if err := pause(ctx, sharePause); err != nil {
-			return err
+		if !sleep.For(ctx, sharePause) {
+			return ctx.Err()
 		}
 	}
 }
@@ -219,7 +211,7 @@ func (c *copier) fetch(ctx context.Context) error {
 		}
 		c.Waiting(fmt.Sprintf("the table of group %d cannot be read: %v", c.table.Group, err))
 		<-c.places
-		_ = pause(ctx, sharePause) // the loop ends with ctx
+		sleep.For(ctx, sharePause) // the loop ends with ctx
 		c.places <- struct{}{}
 	}
 	return ctx.Err()

@@ -21,6 +21,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/retention"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/store/codec"
 )
 
@@ -172,8 +173,8 @@ func (l *tableLoad) awaitOthers(ctx context.Context) error {
 			break
 		}
 		l.Waiting(fmt.Sprintf("%d groups are not loaded yet, such as one of share %d/%d", len(lacking), int(lacking[0])%l.Share.Among+1, l.Share.Among))
-		if err := pause(ctx, sharePause); err != nil {
-			return err
+		if !sleep.For(ctx, sharePause) {
+			return ctx.Err()
 		}
 	}
 	return nil
@@ -361,8 +362,8 @@ func (r Restore) Help(ctx context.Context) error {
 			return err
 		}
 		r.Waiting(fmt.Sprintf("share 1/%d has not begun to load tables", r.Share.Among))
-		if err := pause(ctx, sharePause); err != nil {
-			return err
+		if !sleep.For(ctx, sharePause) {
+			return ctx.Err()
 		} else if layout, err = r.Cluster.CurrentMap(ctx); err != nil {
 			return err
 		}

@@ -77,7 +77,7 @@ func (p *Plan) Save(dir string, report *Report) error {
 			return err
 		}
 	}
-	return errors.Join(os.Rename(filepath.Join(dir, draft), path), failstop.SyncDir(vfs.Default, dir))
+	return vfs.RenameDurably(filepath.Join(dir, draft), path)
 }
 
 // Load reads a file that Encode wrote.

@@ -72,7 +72,7 @@ func (s *Store) CloseAsFormat4(identity bool) error {
 	}
 	set(string(format4.PositionSpace), s.position.Append(nil))
 	set(string(format4.TallySpace), wire.AppendWord(nil, s.position.Token))
-	return errors.Join(err, failure, batch.Commit(pebble.NoSync), db.Flush(), db.Close(), writeBlockLists(disk, s.path), failstop.SyncDir(disk, s.path),
+	return errors.Join(err, failure, batch.Commit(pebble.NoSync), db.Flush(), db.Close(), writeBlockLists(disk, s.path), vfs.SyncDir(disk, s.path),
 		s.dir.Rename(s.path, disk.PathJoin(s.dir.Path, s.dir.NameIn(4))))
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/store/frame"
 	"github.com/verdict-project/verdict/internal/store/runs"
 	"github.com/verdict-project/verdict/internal/store/wal"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 // newStore returns an empty Store for the database at path, and touches no file.
@@ -116,7 +117,7 @@ func (s *Store) removeStraysEarly(counters *evidence.Counters) error {
 			return err
 		}
 	}
-	if err := s.use(func() error { return failstop.SyncDir(s.fuse, s.path) }); err != nil {
+	if err := s.use(func() error { return vfs.SyncDir(s.fuse, s.path) }); err != nil {
 		return err
 	}
 	s.removeStrays()

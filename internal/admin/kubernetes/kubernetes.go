@@ -17,6 +17,8 @@ import (
 	"os"
 	"strings"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // accountDir is where a pod finds the files of its service account.
@@ -174,10 +176,8 @@ func (c *Client) EvictAll(ctx context.Context, selector string, evicted func(pod
 				return err
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, evictionPause) {
 			return ctx.Err()
-		case <-time.After(evictionPause):
 		}
 	}
 }

@@ -23,6 +23,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/textfile"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/vfs"
 )
 
 const (
@@ -196,26 +197,5 @@ func (a *Authority) path(name string) string { return filepath.Join(a.dir, name)
 
 // write replaces a file in one step, since a node may be reading it.
 func (a *Authority) write(name string, content []byte, mode fs.FileMode) error {
-	draft, err := os.CreateTemp(a.dir, ".new-")
-	if err != nil {
-		return err
-	}
-	defer func() { _ = os.Remove(draft.Name()) }()
-	_, err = draft.Write(content)
-	if err := errors.Join(err, draft.Chmod(mode), draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	return RenameDurably(draft.Name(), a.path(name))
-}
-
-// RenameDurably gives a file that has been synced its final name, and syncs that too.
-func RenameDurably(from, to string) error {
-	if err := os.Rename(from, to); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(to))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return vfs.Publish(a.path(name), content, mode, os.Rename)
 }

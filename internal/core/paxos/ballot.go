@@ -19,9 +19,6 @@ type Seat uint8
 // Seats is a set of seats.
 type Seats uint8
 
-// AllSeats holds every seat that a group can have.
-const AllSeats Seats = 1<<MaxSeats - 1
-
 // Has reports whether seat is in the set.
 func (s Seats) Has(seat Seat) bool { return s&(1<<seat) != 0 }
 

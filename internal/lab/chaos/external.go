@@ -19,9 +19,9 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/textfile"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/history"
-	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // external is what a run knows of a cluster whose faults somebody else injects and logs. Such a cluster may be
@@ -159,7 +159,7 @@ func (r *run) awaitMembers(ctx context.Context) {
 		isReady := func() bool { return r.external.poll(ctx, node, r.Endpoints[node]) == ready }
 		recovered := isReady()
 		for ; !recovered && ctx.Err() == nil && time.Now().Before(patience); recovered = isReady() {
-			load.Sleep(ctx, pollInterval)
+			sleep.For(ctx, pollInterval)
 		}
 		if recovered {
 			r.kept(history.Recovers, 1)

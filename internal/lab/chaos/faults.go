@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/history"
-	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // coolDown is how long the load goes on once all is well again: long enough for
@@ -37,7 +37,7 @@ func (r *run) play(ctx context.Context) error {
 	var late time.Duration
 	var last workload.Nodes
 	for _, f := range r.Workload.Faults {
-		if load.Sleep(ctx, f.At()+late-r.now()); ctx.Err() != nil {
+		if sleep.For(ctx, f.At()+late-r.now()); ctx.Err() != nil {
 			return ctx.Err()
 		}
 		switch f.Nodes.Role {
@@ -58,7 +58,7 @@ func (r *run) play(ctx context.Context) error {
 		}
 		late = r.now() - f.At()
 	}
-	load.Sleep(ctx, r.Workload.Duration()+late-r.now())
+	sleep.For(ctx, r.Workload.Duration()+late-r.now())
 	return r.mend(ctx)
 }
 
@@ -72,7 +72,7 @@ func (r *run) mend(ctx context.Context) error {
 		}
 	}
 	err := r.strike(ctx, workload.Fault{Do: "await", Nodes: workload.Nodes{Numbers: r.members()}})
-	load.Sleep(ctx, coolDown)
+	sleep.For(ctx, coolDown)
 	return cmp.Or(err, ctx.Err())
 }
 
@@ -134,7 +134,7 @@ const watchInterval = 50 * time.Millisecond
 func every(ctx context.Context, pause time.Duration, do func()) {
 	for ctx.Err() == nil {
 		do()
-		load.Sleep(ctx, pause)
+		sleep.For(ctx, pause)
 	}
 }
 
@@ -167,7 +167,7 @@ func (r *run) noticeExit(node int) {
 func (r *run) watchDeadlines(ctx context.Context) {
 	const interval = 10 * time.Second
 	for ctx.Err() == nil {
-		load.Sleep(ctx, interval)
+		sleep.For(ctx, interval)
 		now := r.now()
 		recent := r.stateLog.since(now - interval - clientPatience - history.Settling)
 		last, _ := recent.current()

@@ -12,8 +12,8 @@ import (
 
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/lab/history"
-	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // Consumer follows the feed of a prefix through the Go client, or in pages. Now and then it stops, and later goes on from its cursor.
@@ -43,7 +43,7 @@ func (c *clients) Watch(ctx context.Context, prefix string, longest time.Duratio
 	w.hurry = hurry
 	go func() {
 		defer close(w.ended)
-		for load.Sleep(leisure, rand.N(longest/4)); leisure.Err() == nil; load.Sleep(leisure, rand.N(longest)) {
+		for sleep.For(leisure, rand.N(longest/4)); leisure.Err() == nil; sleep.For(leisure, rand.N(longest)) {
 			connected, cancel := context.WithTimeout(leisure, rand.N(longest)>>(rand.N(2)*rand.N(10))) // often too short to catch up
 			w.follow(connected)
 			cancel()
@@ -64,7 +64,7 @@ type pager struct {
 
 func (p *pager) watch(ctx context.Context, q client.WatchQuery) iter.Seq2[client.Event, error] {
 	return func(yield func(client.Event, error) bool) {
-		for load.Sleep(ctx, 50*time.Millisecond) {
+		for sleep.For(ctx, 50*time.Millisecond) {
 			p.turn++
 			asking, cancel := context.WithTimeout(ctx, pageWait+p.patience)
 			events, err := p.nodes[p.turn%len(p.nodes)].Page(asking, q.Prefix, q.Cursor, pageWait)

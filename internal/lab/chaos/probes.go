@@ -13,6 +13,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // Ordinary traffic avoids a failing node, and seldom goes back to an old slot,
@@ -42,7 +43,7 @@ func (w *prober) run(ctx, sending context.Context) {
 	every(sending, probeInterval, func() {
 		for range w.loadSlots {
 			out.Go(func() {
-				load.Sleep(ctx, rand.N(probeInterval))
+				sleep.For(ctx, rand.N(probeInterval))
 				w.revisitLoad(ctx)
 			})
 		}
@@ -220,7 +221,7 @@ func (r *run) confirm(ctx context.Context, node int, p history.Promise, want loa
 					return false
 				}
 				if a = r.attempt(ctx, HTTP1, node, batch[i]); a.Answer.Err != nil {
-					load.Sleep(ctx, 100*time.Millisecond)
+					sleep.For(ctx, 100*time.Millisecond)
 				}
 			}
 			if a.Answer.Outcome == want && r.history.Agrees(batch[i].Slot, a.Answer.Value) {

@@ -35,6 +35,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // Config describes a run.
@@ -323,7 +324,7 @@ func (r *run) underLoad(ctx, probing context.Context) (end time.Duration, err er
 		beside.Go(func() { r.external.watch(ctx) })
 	}
 	if r.cluster == nil {
-		load.Sleep(ctx, r.Workload.Duration())
+		sleep.For(ctx, r.Workload.Duration())
 	} else {
 		for node := range r.cluster.Nodes {
 			beside.Go(func() { r.watchNode(ctx, node) })

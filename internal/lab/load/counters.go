@@ -13,6 +13,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // Counts is what nodes have done, by their own metrics.
@@ -126,7 +127,7 @@ func (all counters) follow(ctx context.Context) {
 	began := time.Now()
 	all.each(func(c *counter) {
 		last, _ := readCounts(ctx, c.client, c.addr)
-		for Sleep(ctx, time.Second-time.Since(began)%time.Second) {
+		for sleep.For(ctx, time.Second-time.Since(began)%time.Second) {
 			now, ok := readCounts(ctx, c.client, c.addr)
 			seconds := int(time.Since(began)/time.Second) - len(c.seconds)
 			if !ok || seconds == 0 {

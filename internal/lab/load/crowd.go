@@ -12,6 +12,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // Crowd is a Target that stands for many callers of one node, each with an HTTP/2 connection of its own. A request takes
@@ -71,7 +72,7 @@ func (c GoCrowd) Connect(ctx context.Context, layout *topology.Map, prefix strin
 		if err := c.read(ctx, covering(layout, prefix)); err != nil {
 			return err
 		}
-		Sleep(ctx, time.Duration(len(c))*time.Millisecond) // about what a node's core takes for their handshakes
+		sleep.For(ctx, time.Duration(len(c))*time.Millisecond) // about what a node's core takes for their handshakes
 	}
 	return nil
 }

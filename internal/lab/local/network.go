@@ -8,6 +8,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // Faults of the network are done by TCP proxies between the nodes, which need no privileges.
@@ -65,7 +67,7 @@ func (n *Network) Attach(node int, public, private string) error {
 		for n.ctx.Err() == nil {
 			conn, err := listener.Accept()
 			if err != nil {
-				sleep(n.ctx, 10*time.Millisecond) // closed, or out of files for the moment
+				lag(n.ctx, 10*time.Millisecond) // closed, or out of files for the moment
 				continue
 			}
 			n.running.Go(func() { n.connect(conn, node, private) })
@@ -130,7 +132,7 @@ func (n *Network) connect(dialler net.Conn, to int, private string) {
 // Dial connects to an address of node to, for a client on the machine of node from.
 func (n *Network) Dial(ctx context.Context, from, to int, address string) (net.Conn, error) {
 	out, back := route{from, to}, route{to, from}
-	if !n.await(ctx, out) || !n.await(ctx, back) || !sleep(ctx, n.link(out).latency()+n.link(back).latency()) {
+	if !n.await(ctx, out) || !n.await(ctx, back) || !lag(ctx, n.link(out).latency()+n.link(back).latency()) {
 		return nil, ctx.Err()
 	}
 	callee, err := new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -195,7 +197,7 @@ func (n *Network) carry(ctx context.Context, r route, src io.Reader, dst io.Writ
 		}
 	})
 	for p := range inFlight {
-		if !sleep(ctx, time.Until(p.due)) || !n.await(ctx, r) {
+		if !lag(ctx, time.Until(p.due)) || !n.await(ctx, r) {
 			return
 		}
 		// If the receiver is gone, the other direction tells of that in its own time.
@@ -214,21 +216,13 @@ func (l Link) latency() time.Duration {
 // await retransmits until the route is not cut, or ctx ends.
 func (n *Network) await(ctx context.Context, r route) bool {
 	for retry := firstRetry; n.link(r).Cut; retry = min(2*retry, lastRetry) {
-		if !sleep(ctx, retry) {
+		if !lag(ctx, retry) {
 			return false
 		}
 	}
 	return true
 }
 
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d <= 0 {
-		return true
-	}
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
+func lag(ctx context.Context, d time.Duration) bool {
+	return d <= 0 || sleep.For(ctx, d)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -126,10 +127,8 @@ func (sh *shipment) flushed(ctx context.Context) bool {
 			return true
 		}
 		sh.repair.flusher.Wake()
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, busyTick/4) {
 			return false
-		case <-time.After(busyTick / 4):
 		}
 	}
 	return false

@@ -8,6 +8,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 const (
@@ -74,7 +75,7 @@ func (c *catchUp) makeLaps(ctx context.Context) {
 			return
 		} else if c.waiting = c.trouble; c.waiting != "" {
 			c.send(ctx, step{})
-			sleep(ctx, retryPause)
+			sleep.For(ctx, retryPause)
 		}
 	}
 }
@@ -168,7 +169,7 @@ func (c *catchUp) give(ctx context.Context, decisions []replica.Entry, reached .
 		c.waiting = ""
 	}
 	if c.send(ctx, step{decisions: decisions, reached: reached}); c.pace != nil && len(decisions) > 0 {
-		sleep(ctx, c.pace(len(decisions)))
+		sleep.For(ctx, c.pace(len(decisions)))
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -98,7 +99,7 @@ func (h *hub) subscribe(ctx context.Context, latest chan bookmarks) {
 		default:
 		}
 		latest <- marks
-		sleep(ctx, period/10)
+		sleep.For(ctx, period/10)
 	}
 }
 

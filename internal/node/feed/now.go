@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // A watcher "from now" begins with the hub's newest bookmarks. Where those are of less than a majority of a group, all of
@@ -36,7 +37,7 @@ func (h *hub) presentAt(latest *point) present {
 func (w *watcher) begin(ctx context.Context, now present) bool {
 	if now.isolated {
 		return w.yield(Update{Waiting: "this node reaches a majority of no group, so it cannot begin a feed from now", CutOff: true})
-	} else if now.minority && !sleep(ctx, minorityPause-time.Since(w.began)) {
+	} else if now.minority && !sleep.For(ctx, minorityPause-time.Since(w.began)) {
 		return false
 	}
 	w.fromNow, w.cursor = false, newCursor(w.cluster.Map(), now.bookmarks)

@@ -76,16 +76,6 @@ func signal(c chan<- struct{}) {
 	}
 }
 
-// sleep reports whether ctx outlasted the delay.
-func sleep(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(delay):
-		return true
-	}
-}
-
 func (s *source) subscribe(question []byte) ([]byte, error) {
 	r := wire.NewReader(question)
 	id, wanted := r.Uint32(), readStrings(&r)

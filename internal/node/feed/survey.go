@@ -14,6 +14,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -256,7 +257,7 @@ func (s *survey) resolve(ctx context.Context, votes []name, give func([]replica.
 	if len(votes) == 0 {
 		return
 	}
-	sleep(ctx, voteGrace)
+	sleep.For(ctx, voteGrace)
 	var failures sync.Map // by task. After one, the group's other reads would only wait too
 	each(votes, votesAtOnce, func(n name) {
 		if _, failed := failures.Load(n.task); failed || n.unread || s.given.has(n.slot) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/node/host"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // A proposer that dies, or loses its majority, leaves votes behind. They may be a decision that its caller was told, and
@@ -28,7 +29,7 @@ const (
 
 // Sweep finishes this node's old votes until ctx ends.
 func (f *Feed) Sweep(ctx context.Context) {
-	for votes, rest := []host.Vote(nil), voteAge; sleep(ctx, rest+rand.N(rest/2)); votes = f.source.replicas.Votes(maxSwept) {
+	for votes, rest := []host.Vote(nil), voteAge; sleep.For(ctx, rest+rand.N(rest/2)); votes = f.source.replicas.Votes(maxSwept) {
 		if rest = min(4*rest, longestRest); f.finish(ctx, votes) {
 			rest = voteAge
 		}
@@ -59,7 +60,7 @@ func (f *Feed) finish(ctx context.Context, votes []host.Vote) bool {
 			return false
 		}
 		if most == gentleSweepReads {
-			sleep(ctx, sweepRest*time.Since(began))
+			sleep.For(ctx, sweepRest*time.Since(began))
 		}
 	}
 	return true

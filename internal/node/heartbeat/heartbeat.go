@@ -18,6 +18,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -43,7 +44,7 @@ func New(m *mesh.Mesh, layout func() *topology.Map) *Keeper {
 
 // Run notes when the node joins a group, until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
-	for k.seats.follow(k.layout(), k.mesh.ID, time.Now()); mesh.Sleep(ctx, time.Second); {
+	for k.seats.follow(k.layout(), k.mesh.ID, time.Now()); sleep.For(ctx, time.Second); {
 		k.seats.follow(k.layout(), k.mesh.ID, time.Now())
 	}
 }

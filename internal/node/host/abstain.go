@@ -10,7 +10,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/copying"
-	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -122,7 +122,7 @@ func (h *host) probeDisk(ctx context.Context) {
 		defer h.probe.began.Store(0)
 		for logged := false; ; {
 			err := call()
-			if h.probe.full.Store(errors.Is(err, store.ErrFull)); err == nil || !mesh.Sleep(ctx, fullRetry) {
+			if h.probe.full.Store(errors.Is(err, store.ErrFull)); err == nil || !sleep.For(ctx, fullRetry) {
 				return
 			}
 			if !logged {
@@ -131,7 +131,7 @@ func (h *host) probeDisk(ctx context.Context) {
 			}
 		}
 	}
-	for mesh.Sleep(ctx, diskProbeInterval) {
+	for sleep.For(ctx, diskProbeInterval) {
 		if h.flusher.idleFor() > diskProbeInterval/2 {
 			pass(probe.Write)
 		}
@@ -142,7 +142,7 @@ func (h *host) probeDisk(ctx context.Context) {
 // AnnounceAbstention tells the connected nodes whenever this node abstains, until ctx ends.
 func (rs *Replicas) AnnounceAbstention(ctx context.Context) {
 	n := rs.node
-	for last := rs.host.Load(); mesh.Sleep(ctx, copying.AbstainInterval); {
+	for last := rs.host.Load(); sleep.For(ctx, copying.AbstainInterval); {
 		h := rs.host.Load()
 		closed := h == nil || h != last // perhaps only for a moment
 		if last = h; closed || rs.Abstains(n.ID) {

@@ -12,7 +12,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/wire"
-	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // A node steps aside when it would be a slow home, and its groups can do without it. It goes on voting and answering, but tells the
@@ -182,7 +182,7 @@ func (h *host) watchCondition(ctx context.Context) {
 			length = conditionInterval
 		}
 		due, usedBefore := time.Now().Add(length), h.node.cfg.Used()
-		if !mesh.Sleep(ctx, length) {
+		if !sleep.For(ctx, length) {
 			return
 		}
 		used = (h.node.cfg.Used() - usedBefore) / time.Duration(h.node.Outbox.Cores)

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
-	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/vfs"
 )
@@ -24,7 +24,7 @@ const fullDiskCheck = time.Second
 // makeRoomIfFull gives up the damaged files if they leave no room for the copy that replaces them, or may hold
 // records that are to be erased.
 func (h *host) makeRoomIfFull(ctx context.Context) {
-	for h.damaged && mesh.Sleep(ctx, fullDiskCheck) {
+	for h.damaged && sleep.For(ctx, fullDiskCheck) {
 		retired := h.purged.Load() || h.store.DamagePredatesRetirement()
 		if retired || h.flusher.full.Load() || h.node.isSpare() {
 			h.node.removeDamagedFiles(ctx)

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -264,7 +264,7 @@ func (f *flusher) commit(ctx context.Context, groups []*group, updates []store.U
 			log.Error("the disk is full; this node does not vote until there is room", "error", err)
 		}
 		f.flushing.Unlock()
-		waited := mesh.Sleep(ctx, fullRetry)
+		waited := sleep.For(ctx, fullRetry)
 		if f.flushing.Lock(); !waited {
 			return ctx.Err()
 		}

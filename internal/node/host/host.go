@@ -13,8 +13,8 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node/copying"
-	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/node/reading"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -93,7 +93,7 @@ func (rs *Replicas) Run(ctx context.Context) {
 		if again && errors.Is(err, store.ErrFull) {
 			rs.node.removeDamagedFiles(ctx)
 		}
-		if !again || ctx.Err() != nil || !errors.Is(err, store.ErrDamaged) && !errors.Is(err, errDisproved) && !mesh.Sleep(ctx, 4*fullRetry) {
+		if !again || ctx.Err() != nil || !errors.Is(err, store.ErrDamaged) && !errors.Is(err, errDisproved) && !sleep.For(ctx, 4*fullRetry) {
 			return
 		}
 	}
@@ -330,7 +330,7 @@ func (h *host) close() {
 // scrub reads the whole store over and over, slowly, to find rot
 // while the other replicas still have what it destroyed.
 func (h *host) scrub(ctx context.Context) {
-	for pause := firstScrubPause; mesh.Sleep(ctx, pause); pause = scrubPause {
+	for pause := firstScrubPause; sleep.For(ctx, pause); pause = scrubPause {
 		if err := h.store.Scrub(ctx, scrubBytesPerSecond); err != nil && ctx.Err() == nil {
 			h.fail(err)
 			return

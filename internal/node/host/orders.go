@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -70,7 +70,7 @@ var errNoStore = errors.New("the store is not open")
 func (rs *Replicas) Drain(ctx context.Context) error {
 	rs.node.orders.drained.Store(true)
 	for rs.passOrdersOn() > 0 {
-		if !mesh.Sleep(ctx, flushPoll) {
+		if !sleep.For(ctx, flushPoll) {
 			return errors.New("the disk has not flushed in time")
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -52,7 +53,7 @@ func (h *host) mergeSurvivors(ctx context.Context) {
 			merging.Go(func() error { return m.mergeAll(ctx) })
 		}
 		slow = merging.Wait() != nil
-		if h.repair.Wake(); !mesh.Sleep(ctx, pause) {
+		if h.repair.Wake(); !sleep.For(ctx, pause) {
 			return
 		}
 	}
@@ -97,7 +98,7 @@ func (m merger) mergeAll(ctx context.Context) (late error) {
 // mergePage merges a node's next page, and reports whether another follows.
 func (m merger) mergePage(ctx context.Context, source uint32) (more bool, err error) {
 	for !m.host.flusher.HasRoom() {
-		if !mesh.Sleep(ctx, flushPoll) {
+		if !sleep.For(ctx, flushPoll) {
 			return false, ctx.Err()
 		}
 	}
@@ -125,7 +126,7 @@ func (m merger) mergePage(ctx context.Context, source uint32) (more bool, err er
 	m.host.repair.NoteMerged(len(page.Entries))
 	m.host.flusher.backlog.Add(int64(len(answer)))
 	// Until the flush, the summary lacks these records, and the next survivor would send them again.
-	for page.End && (after != "" || len(page.Entries) > 0) && m.awaitsFlush() && mesh.Sleep(ctx, flushPoll) {
+	for page.End && (after != "" || len(page.Entries) > 0) && m.awaitsFlush() && sleep.For(ctx, flushPoll) {
 	}
 	return !page.End, nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/usage"
 )
@@ -53,7 +54,7 @@ func (rs *Replicas) Advance(ctx context.Context, group uint32, goals ...seal.Mar
 				pause = shortestSealPause
 			}
 		}
-		if !mesh.Sleep(ctx, pause) {
+		if !sleep.For(ctx, pause) {
 			return replica.Attestation{}, seal.Open, ctx.Err()
 		}
 	}

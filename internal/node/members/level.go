@@ -7,7 +7,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/wire"
-	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // After an upgrade, the coordinators raise the map's level by themselves: see topology/level.go. Each member must say that it
@@ -52,7 +52,7 @@ func (c *Changer) raise(ctx context.Context, layout *topology.Map) error {
 // raiseLevel returns once the map has this release's level, or ctx has ended.
 func (c *Changer) raiseLevel(ctx context.Context) {
 	for c.maps.Map().Level < topology.Level || c.maps.Unconfirmed() != nil {
-		if !mesh.Sleep(ctx, raisePoll+time.Duration(len(c.maps.Map().Nodes))*raisePollPerNode) {
+		if !sleep.For(ctx, raisePoll+time.Duration(len(c.maps.Map().Nodes))*raisePollPerNode) {
 			return
 		}
 		if layout := c.maps.Map(); layout.Level < topology.Level && c.isCoordinator(layout) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // No node polls the whole cluster. Each has links to its neighbours anyway, and tells the coordinators which of them are down.
@@ -124,10 +125,8 @@ func (c *Changer) AwaitMaintenance(ctx context.Context) error {
 			c.notify(true)
 			told = layout
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, coordinatorPoll) {
 			return fmt.Errorf("the control group has not recorded the maintenance: %w", ctx.Err())
-		case <-time.After(coordinatorPoll):
 		}
 	}
 }

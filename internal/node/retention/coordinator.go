@@ -30,6 +30,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node/gossip"
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -119,7 +120,7 @@ func (k *Coordinator) Run(ctx context.Context) {
 	tasks.Go(func() { k.finishImposed(ctx) })
 	tasks.Go(func() { k.catchUpWhileFull(ctx) })
 	defer tasks.Wait()
-	for mesh.Sleep(ctx, coordinatorPoll) {
+	for sleep.For(ctx, coordinatorPoll) {
 		seat, coordinator := k.maps.Map().SeatOf(topology.ControlGroup, k.mesh.ID)
 		if !coordinator || k.maps.CannotAsk() != nil {
 			continue

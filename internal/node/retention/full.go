@@ -8,6 +8,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -52,7 +53,7 @@ func (k *Coordinator) answerRetired(q retiredQuestion) ([]byte, error) {
 // catchUpWhileFull fetches the retirements whose loan this node has missed, as when it was away. A full node takes in no
 // page, so it would otherwise never hear of the markers that free its disk.
 func (k *Coordinator) catchUpWhileFull(ctx context.Context) {
-	for mesh.Sleep(ctx, fullPoll) {
+	for sleep.For(ctx, fullPoll) {
 		if !k.replicas.Full() || k.maps.CannotAsk() != nil || k.maps.Map().Level < topology.StrictLevel {
 			continue
 		}

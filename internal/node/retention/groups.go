@@ -14,6 +14,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -76,7 +77,7 @@ func (k *Coordinator) answerAdvance(q advanceQuestion) ([]attested, error) {
 	var advancing sync.WaitGroup
 	for i, group := range q.Groups {
 		advancing.Go(func() {
-			mesh.Sleep(ctx, time.Duration(i)*min(groupGap, firstPatience*3/4/time.Duration(len(q.Groups))))
+			sleep.For(ctx, time.Duration(i)*min(groupGap, firstPatience*3/4/time.Duration(len(q.Groups))))
 			switch attestation, stage, err := k.replicas.Advance(ctx, group, goals...); {
 			case err != nil:
 				answers[i].Failure = err.Error()
@@ -191,7 +192,7 @@ const purgePoll = 10 * time.Second
 // purgeDiscarded erases the single slots that were retired from seats which this node discards later. Only a slot's own
 // group gets its marker, so the store cannot know of them, as it does of wider spans.
 func (k *Coordinator) purgeDiscarded(ctx context.Context) {
-	for mesh.Sleep(ctx, purgePoll) {
+	for sleep.For(ctx, purgePoll) {
 		k.replicas.Discarded(func(groups []uint32) error {
 			if err := k.maps.CannotAsk(); err != nil {
 				return err

@@ -8,7 +8,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/seal"
-	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -18,7 +18,7 @@ import (
 // finishImposed returns once that is done.
 func (k *Coordinator) finishImposed(ctx context.Context) {
 	for _, filled := range []bool{false, true} {
-		for done := k.maps.Map().Restore.Recovery == ""; !done && mesh.Sleep(ctx, retryGap); {
+		for done := k.maps.Map().Restore.Recovery == ""; !done && sleep.For(ctx, retryGap); {
 			layout := k.maps.Map()
 			_, coordinator := layout.SeatOf(topology.ControlGroup, k.mesh.ID)
 			if coordinator && k.maps.CannotAsk() == nil && (!filled || !layout.Restore.NeedsName()) {

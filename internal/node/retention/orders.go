@@ -11,6 +11,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -196,7 +197,7 @@ func (k *Coordinator) work(ctx context.Context, j *job) {
 	if own.At = now(); !own.Retire {
 		own.Tally, own.PartlyRetired = &counting.total, counting.partlyRetired
 	}
-	for ; ctx.Err() == nil; mesh.Sleep(ctx, retryGap) {
+	for ; ctx.Err() == nil; sleep.For(ctx, retryGap) {
 		var err error
 		if receipt == nil {
 			receipt, err = k.receipt(ctx, own.Order, encode(own))
@@ -226,7 +227,7 @@ func (k *Coordinator) take(ctx context.Context, j *job, s step) *Receipt {
 			return nil
 		}
 		j.note(func(p *Progress) { p.Done, p.Trouble = p.Groups-len(left), err.Error() })
-		if receipt, _ := k.outcome(ctx, j.Order); receipt != nil || !mesh.Sleep(ctx, retryGap) {
+		if receipt, _ := k.outcome(ctx, j.Order); receipt != nil || !sleep.For(ctx, retryGap) {
 			return receipt
 		}
 	}

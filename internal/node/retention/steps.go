@@ -14,6 +14,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -42,7 +43,7 @@ func (k *Coordinator) beginStep(ctx context.Context, rules []Rule, rest time.Dur
 		defer k.watermarks.stepping.Unlock()
 		if err := k.step(ctx, rules); err != nil && ctx.Err() == nil {
 			k.mesh.Log.Warn("a retention rule is held up", "error", err)
-			mesh.Sleep(ctx, rest)
+			sleep.For(ctx, rest)
 		}
 	}()
 	return true
@@ -240,7 +241,7 @@ func (s survey) behind(markers *seal.Markers, majority int) (groups []uint32, la
 // finishSteps is a coordinator's survey. It acts only on what the survey before has found, and so leaves a step time to end by itself.
 func (k *Coordinator) finishSteps(ctx context.Context) {
 	var begun, sealed, settled *seal.Markers
-	for mesh.Sleep(ctx, surveyGap) {
+	for sleep.For(ctx, surveyGap) {
 		layout, ledger := k.maps.Map(), k.known()
 		if _, coordinator := layout.SeatOf(topology.ControlGroup, k.mesh.ID); !coordinator || ledger.Version == 0 || layout.Level < topology.StrictLevel || k.maps.CannotAsk() != nil {
 			continue

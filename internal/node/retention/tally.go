@@ -16,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/store/usage"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -54,7 +55,7 @@ func (k *Coordinator) Estimate(ctx context.Context, span stream.Span) (total usa
 	var costly atomic.Bool
 	for i, group := range groups {
 		if costly.Load() {
-			mesh.Sleep(ctx, min(2*groupGap, estimateSpread/time.Duration(len(groups))))
+			sleep.For(ctx, min(2*groupGap, estimateSpread/time.Duration(len(groups))))
 		}
 		asking.Go(func() (err error) {
 			if sizes[i], err = k.estimateIn(ctx, estimateQuestion{span, group}); sizes[i].Records >= costlyRecords {
@@ -236,7 +237,7 @@ func (c *counting) countGroup(ctx context.Context, group uint32) error {
 			}
 		})
 		// After a full page it rests twice as long as it worked, to leave the cores to the clients.
-		if mesh.Sleep(ctx, min(2*time.Since(began)*time.Duration(page.Tally.Count)/tallyRecords, retryGap)); page.Next == "" {
+		if sleep.For(ctx, min(2*time.Since(began)*time.Duration(page.Tally.Count)/tallyRecords, retryGap)); page.Next == "" {
 			return nil
 		} else if q.Limit != tallyRecords {
 			q.Limit = tallyRecords

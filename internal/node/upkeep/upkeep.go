@@ -16,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node/host"
 	"github.com/verdict-project/verdict/internal/node/members"
 	"github.com/verdict-project/verdict/internal/node/mesh"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // Step is a part of a drain, and the topic of the question that asks for it.
@@ -98,10 +99,8 @@ func (a *Agent) order(ctx context.Context, step Step, id uint32) error {
 		if !errors.Is(err, mesh.ErrSilent) || try == orderTries {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, LinkMends) {
 			return err
-		case <-time.After(LinkMends):
 		}
 	}
 }
@@ -201,10 +200,8 @@ func (a *Agent) awaitReady(ctx context.Context) error {
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, 50*time.Millisecond) {
 			return err
-		case <-time.After(50 * time.Millisecond):
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server/edge"
 	"github.com/verdict-project/verdict/internal/server/problem"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // An identity's rate limit delays a call that is over the rate. One that
@@ -251,9 +252,6 @@ func (t *Tenant) CountForbidden() { t.forbidden.Inc() }
 // Sleep returns after the delay, or sooner if ctx ends.
 func Sleep(ctx context.Context, delay time.Duration) {
 	if delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
+		sleep.For(ctx, delay)
 	}
 }

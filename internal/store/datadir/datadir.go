@@ -213,7 +213,7 @@ func (d *Dir) CopyLogs(n int) error {
 		}
 	}
 	d.NoteLineages(d.Damaged(n))
-	return errors.Join(err, failstop.SyncDir(d.FS, d.Damaged(n)))
+	return errors.Join(err, vfs.SyncDir(d.FS, d.Damaged(n)))
 }
 
 // MoveStraysAside moves some tables of the live database to Damaged(n).
@@ -231,7 +231,7 @@ func (d *Dir) MoveStraysAside(strays []string, n int) (err error) {
 		}
 		err = errors.Join(err, failure)
 	}
-	return errors.Join(err, failstop.SyncDir(disk, aside))
+	return errors.Join(err, vfs.SyncDir(disk, aside))
 }
 
 // Rename durably renames an entry of the directory.
@@ -239,7 +239,7 @@ func (d *Dir) Rename(from, to string) error {
 	if err := d.FS.Rename(from, to); err != nil {
 		return err
 	}
-	return failstop.SyncDir(d.FS, d.Path)
+	return vfs.SyncDir(d.FS, d.Path)
 }
 
 // checkNotRecovering keeps a node from starting on a directory that is between two clusters.
@@ -253,7 +253,7 @@ func (d *Dir) checkNotRecovering() error {
 
 // FlushAncestor passes over a directory that is not ours to flush, such as a container's root.
 func (d *Dir) FlushAncestor(path string) error {
-	err := failstop.SyncDir(d.FS, path)
+	err := vfs.SyncDir(d.FS, path)
 	for _, notOurs := range []error{fs.ErrPermission, errors.ErrUnsupported, syscall.EINVAL, syscall.EROFS} {
 		if errors.Is(err, notOurs) {
 			d.Log.Info("cannot flush a directory above the data; if that was just moved there, run sync", "dir", path, "cause", err)

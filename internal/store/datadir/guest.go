@@ -40,7 +40,7 @@ func Admit(path, file string) error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(lock.Close(), failstop.SyncDir(vfs.Default, path)); err != nil {
+		if err := errors.Join(lock.Close(), vfs.SyncDir(vfs.Default, path)); err != nil {
 			return err
 		}
 	}

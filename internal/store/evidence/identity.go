@@ -301,7 +301,7 @@ func (id *Identity) Renew(number uint64) error {
 		return err
 	}
 	id.number = number
-	if err := errors.Join(file.Close(), id.makeProgressFile(), failstop.SyncDir(id.fs, id.path)); err != nil {
+	if err := errors.Join(file.Close(), id.makeProgressFile(), vfs.SyncDir(id.fs, id.path)); err != nil {
 		return err
 	}
 	return id.record(number)
@@ -351,7 +351,7 @@ func (id *Identity) removeOthers(number uint64) error {
 	if len(others) == 0 || err != nil {
 		return err
 	}
-	return failstop.SyncDir(id.fs, id.path)
+	return vfs.SyncDir(id.fs, id.path)
 }
 
 // record has the next commit record the files as they are now.

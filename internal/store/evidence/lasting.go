@@ -286,7 +286,7 @@ func (c *lastingCounter) create(f *openFile) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(c.write(file), file.Sync(), failstop.SyncDir(vfs.Default, filepath.Dir(f.path))); err != nil {
+	if err := errors.Join(c.write(file), file.Sync(), vfs.SyncDir(vfs.Default, filepath.Dir(f.path))); err != nil {
 		return errors.Join(err, file.Close())
 	}
 	f.File = file

@@ -173,7 +173,7 @@ func (m *rollbackCounter) writeDurably() error {
 	if err := m.write(); err != nil {
 		return err
 	}
-	return counterError(errors.Join(m.file.Sync(), failstop.SyncDir(vfs.Default, filepath.Dir(m.path))))
+	return counterError(errors.Join(m.file.Sync(), vfs.SyncDir(vfs.Default, filepath.Dir(m.path))))
 }
 
 // Close releases the rollback counter, which stays as it is.

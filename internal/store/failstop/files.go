@@ -31,29 +31,20 @@ func MakeDir(fs vfs.FS, path string) error {
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	return SyncDir(fs, parent)
-}
-
-// SyncDir makes a directory's entries durable.
-func SyncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return vfs.SyncDir(fs, parent)
 }
 
 // Note leaves an empty file in the database at path, for the next Open. One that is there stays: Create would remove it first, and a
 // kill could then lose it.
 func Note(disk vfs.FS, path, name string) error {
 	if _, err := disk.Stat(disk.PathJoin(path, name)); err == nil {
-		return SyncDir(disk, path)
+		return vfs.SyncDir(disk, path)
 	}
 	note, err := disk.Create(disk.PathJoin(path, name))
 	if err != nil {
 		return err
 	}
-	return errors.Join(note.Sync(), note.Close(), SyncDir(disk, path))
+	return errors.Join(note.Sync(), note.Close(), vfs.SyncDir(disk, path))
 }
 
 // ReadFile reads with one call, so that a disk is asked for large pieces. It returns nil for a missing file.
@@ -153,7 +144,7 @@ func (f *Fuse) ReplaceFile(dir, name string, content io.Reader) error {
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return cmp.Or(f.Rename(next, f.PathJoin(dir, name)), SyncDir(f, dir), f.Err())
+	return cmp.Or(f.Rename(next, f.PathJoin(dir, name)), vfs.SyncDir(f, dir), f.Err())
 }
 
 // NextSuffix ends the name under which ReplaceFile writes.

@@ -39,7 +39,7 @@ func pointTo(target string, data *datadir.Dir, stateDirs []string) {
 			continue
 		}
 		_ = os.Remove(link(dir, data)) // there is seldom one
-		if err := errors.Join(os.Symlink(target, link(dir, data)), failstop.SyncDir(vfs.Default, dir)); err != nil {
+		if err := errors.Join(os.Symlink(target, link(dir, data)), vfs.SyncDir(vfs.Default, dir)); err != nil {
 			data.Log.Error("cannot note where the store is saved; link the data directory to it before the next start", "saved_in", target, "cause", err)
 		}
 	}

@@ -143,7 +143,7 @@ func Remove(fuse *failstop.Fuse, path string) error {
 	if len(names) == 0 || err != nil {
 		return cmp.Or(fuse.Err(), err)
 	}
-	err = failstop.SyncDir(fuse, path)
+	err = vfs.SyncDir(fuse, path)
 	return cmp.Or(fuse.Err(), err)
 }
 

@@ -129,11 +129,6 @@ func (s Sketch) Fold(w Width) Sketch {
 	return folded
 }
 
-// SumsTo reports whether every row adds up to the digest, as it must.
-func (s Sketch) SumsTo(digest Digest) bool {
-	return !slices.ContainsFunc(s.Fold(1), func(c cell) bool { return c.sum != digest })
-}
-
 // Difference is how two sets differ.
 type Difference struct {
 	Ours   map[Digest]bool // the hashes that the other set lacks

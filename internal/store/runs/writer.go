@@ -241,7 +241,7 @@ func (w *Writer) Finish() error {
 			w.err = w.endTable()
 		}
 		if w.err == nil {
-			w.err = failstop.SyncDir(w.set.opts.FS, w.set.opts.Dir)
+			w.err = vfs.SyncDir(w.set.opts.FS, w.set.opts.Dir)
 		}
 	}
 	if w.err == nil { // otherwise they may hold a part of a table

@@ -28,6 +28,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/evidence"
@@ -270,10 +271,8 @@ func (d *Dir) Salvage(ctx context.Context, state State, take func(group uint32, 
 			return nil, fmt.Errorf("%w; check the disk, or move that file away to give up its records", err)
 		}
 		d.opts.Logger.Warn("cannot read a damaged file; trying again", "error", err)
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, salvage.BadSectorPatience/4) {
 			return nil, ctx.Err()
-		case <-time.After(salvage.BadSectorPatience / 4):
 		}
 	}
 	d.Nameless = sv.Nameless

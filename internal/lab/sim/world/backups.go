@@ -16,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/sim/disk"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
@@ -52,7 +53,7 @@ func (w *world) backUp(ctx context.Context) (restore func()) {
 	complete := make(chan []backup.Folder, 1)
 	w.clients.spawn(func() {
 		var folders []backup.Folder
-		for folder := newFolder(); len(folders) < 4 && sleep(ctx, time.Duration(r.ExpFloat64()*float64(2*time.Second))); {
+		for folder := newFolder(); len(folders) < 4 && sleep.For(ctx, time.Duration(r.ExpFloat64()*float64(2*time.Second))); {
 			if run(ctx, folder, pick(r, 20*(w.setup.Latency+w.setup.Sync), time.Second, 10*time.Second)) == nil {
 				folders, folder = append(folders, folder), newFolder()
 			}

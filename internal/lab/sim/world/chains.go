@@ -8,6 +8,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/chaos"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // chainName is under no prefix that the operator closes.
@@ -49,7 +50,7 @@ func (w *world) useChain(ctx context.Context) (judge func()) {
 		})
 	}
 	w.clients.spawn(func() {
-		for bursts := 0; bursts < 40 && sleep(ctx, time.Duration(r.ExpFloat64()*float64(time.Second))); bursts++ {
+		for bursts := 0; bursts < 40 && sleep.For(ctx, time.Duration(r.ExpFloat64()*float64(time.Second))); bursts++ {
 			for range 1 + r.IntN(9) {
 				w.call(call)
 				time.Sleep(time.Duration(r.Int64N(int64(4 * (w.setup.Latency + w.setup.Sync)))))

@@ -15,6 +15,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // Callers look for wrong answers. They ask any node whatever its state, over HTTP or through
@@ -46,7 +47,7 @@ func (w *world) call(do func()) {
 
 // trickle keeps a few callers coming until ctx ends.
 func (w *world) trickle(ctx context.Context) {
-	for gap := 700 * time.Millisecond; sleep(ctx, time.Duration(w.random.ExpFloat64()*float64(gap))); {
+	for gap := 700 * time.Millisecond; sleep.For(ctx, time.Duration(w.random.ExpFloat64()*float64(gap))); {
 		if time.Since(w.origin) > time.Minute {
 			gap = 2 * time.Second // a long wait for a copy is not to make more and more to copy
 			for _, m := range w.machines {

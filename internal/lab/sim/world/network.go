@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/sleep"
 )
 
 // The network is TCP as a program sees it: each connection delivers its bytes in order, late
@@ -360,11 +361,11 @@ func (w *world) dial(ctx context.Context, address string) (net.Conn, error) {
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Addr: addressOf(to, port), Err: err}
 	}
 	for wait := time.Second; !w.passes(p.machine, to) || !w.passes(to, p.machine); wait *= 2 {
-		if !sleep(ctx, wait) {
+		if !sleep.For(ctx, wait) {
 			return fail(ctx.Err())
 		}
 	}
-	if !sleep(ctx, w.transit(p.machine, to)+w.transit(to, p.machine)) {
+	if !sleep.For(ctx, w.transit(p.machine, to)+w.transit(to, p.machine)) {
 		return fail(ctx.Err())
 	}
 	if to.process == nil || to.process.listeners[port] == nil || to.process.listeners[port].closed {
@@ -382,14 +383,4 @@ func (p *process) newConn(w *world, port int) *conn {
 	c := &conn{world: w, process: p, address: addressOf(p.machine, port), reader: newSignal(), writer: newSignal()}
 	p.conns[c] = true
 	return c
-}
-
-// sleep reports whether ctx outlasted the delay.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
