@@ -185,7 +185,7 @@ func scanStory(t *testing.T) (g *Group, far, other paxos.Seat, answer func(seat 
 	other, far = min((own+1)%3, (own+2)%3), max((own+1)%3, (own+2)%3)
 	answer = func(seat paxos.Seat, scannedTo string) {
 		header := g.replica.Header()
-		pull := replica.PullRequest{Boot: header.Epoch[own].Boot, After: header.Cursors[seat], Probe: scannedTo == ""}
+		pull := replica.PullRequest{Boot: header.Epoch[own].Boot, Doubts: replica.NoDoubts, After: header.Cursors[seat], Probe: scannedTo == ""}
 		page := &replica.PullReply{Changes: replica.Changes{Next: pull.After}, Joined: true, Standing: replica.Current}
 		if !pull.Probe {
 			page.Next, page.Entries = scanningFrom(scannedTo), []replica.Entry{{Slot: "a", Record: paxos.Decision(paxos.Proposal{Value: "v"})}}

@@ -104,7 +104,7 @@ func (g *Group) pageFrom(seat paxos.Seat, page replica.PullReply) {
 	page.End = true
 	g.TakePage(g.node.Outbox.Begin(), &replica.Message{
 		Kind: replica.Page, From: header.Epoch[seat].Holder, Seat: seat, Epoch: header.Epoch,
-		Pull: replica.PullRequest{Boot: header.Epoch[header.Seat].Boot}, Page: &page,
+		Pull: replica.PullRequest{Boot: header.Epoch[header.Seat].Boot, Doubts: replica.NoDoubts}, Page: &page,
 	})
 }
 

@@ -61,7 +61,7 @@ func comparedReplica(t *testing.T) (r *pullRecorder, b, c paxos.Seat) {
 		for _, seat := range []paxos.Seat{b, c} {
 			r.copying.TakePage(r.node.Outbox.Begin(), &replica.Message{
 				Kind: replica.Page, From: r.replica.Holder(seat), Seat: seat, Epoch: *r.replica.Epoch(),
-				Pull: replica.PullRequest{Boot: 1}, Page: &replica.PullReply{Joined: true, Changes: replica.Changes{End: true}},
+				Pull: replica.PullRequest{Boot: 1, Doubts: replica.NoDoubts}, Page: &replica.PullReply{Joined: true, Changes: replica.Changes{End: true}},
 			})
 		}
 	}

@@ -16,7 +16,7 @@ func (g *group) merge(slot string, record paxos.Record) {
 	seat := (header.Seat + 1) % 3
 	g.replica.Receive(&replica.Message{
 		Kind: replica.Page, From: header.Epoch[seat].Holder, Seat: seat, Epoch: header.Epoch,
-		Pull: replica.PullRequest{Boot: header.Epoch[header.Seat].Boot},
+		Pull: replica.PullRequest{Boot: header.Epoch[header.Seat].Boot, Doubts: replica.NoDoubts},
 		Page: &replica.PullReply{Changes: replica.Changes{Entries: []replica.Entry{{Slot: slot, Record: record}}}},
 	})
 }

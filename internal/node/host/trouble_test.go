@@ -23,7 +23,7 @@ func TestBlanksThatHaveJustFormedAGroupAreNotTakenForLostDisks(t *testing.T) {
 			if seat != header.Seat {
 				g.copying.TakePage(g.node.Outbox.Begin(), &replica.Message{
 					Kind: replica.Page, From: header.Epoch[seat].Holder, Seat: seat, Epoch: header.Epoch,
-					Pull: replica.PullRequest{Boot: header.Epoch[header.Seat].Boot},
+					Pull: replica.PullRequest{Boot: header.Epoch[header.Seat].Boot, Doubts: replica.NoDoubts},
 					Page: &replica.PullReply{Standing: standing, Changes: replica.Changes{End: true}},
 				})
 			}
@@ -46,7 +46,7 @@ func (g *group) pageFrom(seat paxos.Seat, page replica.PullReply) {
 	page.End = true
 	g.copying.TakePage(g.node.Outbox.Begin(), &replica.Message{
 		Kind: replica.Page, From: header.Epoch[seat].Holder, Seat: seat, Epoch: header.Epoch,
-		Pull: replica.PullRequest{Boot: header.Epoch[header.Seat].Boot}, Page: &page,
+		Pull: replica.PullRequest{Boot: header.Epoch[header.Seat].Boot, Doubts: replica.NoDoubts}, Page: &page,
 	})
 }
 

@@ -139,7 +139,10 @@ func (a *Agent) hearStep(step Step, question []byte) error {
 	if !good {
 		return errLate
 	}
-	given := time.Now().Add(-age - q.Earlier)
+	return a.takeUnlessOvertaken(step, time.Now().Add(-age-q.Earlier))
+}
+
+func (a *Agent) takeUnlessOvertaken(step Step, given time.Time) error {
 	a.mu.Lock()
 	overtaken := a.taken[undoneBy[step]].After(given)
 	if !overtaken {
@@ -155,12 +158,12 @@ func (a *Agent) hearStep(step Step, question []byte) error {
 // DrainSelf drains this node, which is about to stop whatever that costs its groups. Rebooting says that its machine
 // is known to be going down. If not, no replica is parked whose group only a plain restart would bring back.
 func (a *Agent) DrainSelf(rebooting bool) error {
-	announced := a.hearStep(Announce, nil)
+	announced := a.takeUnlessOvertaken(Announce, time.Now())
 	if !rebooting {
 		a.replicas.AllowForRestart()
 	}
 	defer a.replicas.ConfirmDrain()
-	return errors.Join(announced, a.hearStep(Park, nil))
+	return errors.Join(announced, a.takeUnlessOvertaken(Park, time.Now()))
 }
 
 func (a *Agent) take(step Step) error {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/node/cmdtoken"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
@@ -39,6 +40,7 @@ func TestAnOrderThatIsLostIsGivenAgainButNotForEver(t *testing.T) {
 			link.losses.Store(int64(losses))
 			m.Links = link
 			m.Outbox.Connect(link)
+			cmdtoken.NewIssuer(m)
 			m.RPC.Handle(string(Park), func([]byte) ([]byte, error) { return nil, nil })
 			if err := (&Agent{mesh: m}).Order(t.Context(), Park, []uint32{2})[0]; !errors.Is(err, want) {
 				t.Errorf("after %d losses: %v", losses, err)
