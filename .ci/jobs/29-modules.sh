@@ -1,6 +1,8 @@
-# The comparison with other systems, and the runner of these jobs. Each is in a module of its own.
+# The comparison with other systems, the move from PostgreSQL, and the runner of these jobs. Each is in a module of its own.
 #: lane clusters
 #: cores 8
-#: needs modules
+#: needs modules postgresql
 go -C bench test ./...
+postgresql=(/usr/lib/postgresql/*/bin)
+PATH=${postgresql[-1]}:$PATH VERDICT_NEEDS_POSTGRESQL=1 go -C examples/leave-postgresql test ./...
 go -C tools test ./...
