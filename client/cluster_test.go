@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/client"
-	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/admin/bootstrap"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/node"
@@ -88,7 +88,7 @@ func newCluster(size int) (c *cluster, err error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
-	if _, err := (admin.Bootstrap{Map: c.layout, Record: admin.RecordFile(filepath.Join(c.dir, "founders.json"))}).Run(ctx); err != nil {
+	if _, err := (bootstrap.Bootstrap{Map: c.layout, Record: bootstrap.RecordFile(filepath.Join(c.dir, "founders.json"))}).Run(ctx); err != nil {
 		return nil, err
 	}
 	return c, eventually(c.ready)

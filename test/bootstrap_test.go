@@ -12,7 +12,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/admin/bootstrap"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
@@ -44,10 +44,10 @@ func (c *cluster) bootstrap(code int, says string, flags ...string) {
 	c.exits(code, says, append([]string{"bootstrap", "--cluster", c.File}, flags...)...)
 }
 
-func (c *cluster) foundersRecord() (*topology.Map, admin.RecordFile) {
+func (c *cluster) foundersRecord() (*topology.Map, bootstrap.RecordFile) {
 	layout, err := topology.Load(c.File)
 	c.check(err)
-	return layout, admin.RecordBeside(c.File, layout.Cluster)
+	return layout, bootstrap.RecordBeside(c.File, layout.Cluster)
 }
 
 // loseRecord leaves the operator a new machine, with a fresh checkout of the cluster file.
@@ -133,7 +133,7 @@ func TestTheCredentialsDirectoryKeepsANewOperatorFromFoundingTheClusterAgain(t *
 }
 
 // killedAfterCreate is the record of a run that ends as soon as it has recorded the disks.
-type killedAfterCreate struct{ admin.RecordFile }
+type killedAfterCreate struct{ bootstrap.RecordFile }
 
 var errKilled = errors.New("killed")
 
@@ -142,12 +142,12 @@ func (k killedAfterCreate) Create(ctx context.Context, record []byte) error {
 }
 
 // killedBeforeReplace is the record of a run that ends once the groups have formed, and before it has recorded that.
-type killedBeforeReplace struct{ admin.RecordFile }
+type killedBeforeReplace struct{ bootstrap.RecordFile }
 
 func (killedBeforeReplace) Replace(context.Context, []byte) error { return errKilled }
 
-func (c *cluster) bootstrapUntilKilled(layout *topology.Map, record admin.RecordPlace) {
-	if _, err := (admin.Bootstrap{Map: layout, Record: record}).Run(c.t.Context()); !errors.Is(err, errKilled) {
+func (c *cluster) bootstrapUntilKilled(layout *topology.Map, record bootstrap.RecordPlace) {
+	if _, err := (bootstrap.Bootstrap{Map: layout, Record: record}).Run(c.t.Context()); !errors.Is(err, errKilled) {
 		c.t.Fatal(err)
 	}
 }

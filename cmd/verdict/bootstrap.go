@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/admin/bootstrap"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/store/evidence"
 )
@@ -63,7 +63,7 @@ func (o *bootstrapOptions) addFlags(cmd *cobra.Command) {
 	_ = cmd.MarkFlagFilename("cluster", "yaml", "yml") // fails only for a flag that does not exist
 }
 
-func (o *bootstrapOptions) load() (b admin.Bootstrap, err error) {
+func (o *bootstrapOptions) load() (b bootstrap.Bootstrap, err error) {
 	if o.clusterFile == "" {
 		return b, usagef("--cluster is required")
 	}
@@ -88,7 +88,7 @@ func (o *bootstrapOptions) dirsToMark() []string {
 	return dirs
 }
 
-func (o *bootstrapOptions) run(cmd *cobra.Command, b admin.Bootstrap) error {
+func (o *bootstrapOptions) run(cmd *cobra.Command, b bootstrap.Bootstrap) error {
 	ctx, cancel := context.WithTimeout(cmd.Context(), o.timeout)
 	defer cancel()
 	due := time.Now().Add(time.Second)

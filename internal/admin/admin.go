@@ -42,13 +42,14 @@ type Client struct {
 }
 
 const (
-	mapPath        = "/v1/cluster"
-	currentMapPath = mapPath + "?current=true"
+	// MapPath is the route of a node's map.
+	MapPath        = "/v1/cluster"
+	currentMapPath = MapPath + "?current=true"
 	exportRoute    = "/v1/export?"
 )
 
 // Map returns the cluster's map: the newest, unless the node that answers reaches no majority.
-func (c *Client) Map(ctx context.Context) (*topology.Map, error) { return c.mapAt(ctx, mapPath) }
+func (c *Client) Map(ctx context.Context) (*topology.Map, error) { return c.mapAt(ctx, MapPath) }
 
 // CurrentMap returns a map that was the newest at some time during the call.
 func (c *Client) CurrentMap(ctx context.Context) (*topology.Map, error) {
@@ -127,14 +128,14 @@ func (c *Client) askForChange(ctx context.Context, change topology.ChangeRequest
 
 // StatusOf returns the status of the node at an address.
 func (c *Client) StatusOf(ctx context.Context, address string) (diagnosis.Status, error) {
-	return decode[diagnosis.Status](c.call(ctx, http.MethodGet, address, "/v1/status", nil))
+	return decode[diagnosis.Status](c.Call(ctx, http.MethodGet, address, "/v1/status", nil))
 }
 
 // Vouch tells the named node at an address, once, that its disk is current, and so are the disks of the nodes in also.
 // It returns how many of the node's replicas were waiting for that.
 func (c *Client) Vouch(ctx context.Context, address, name string, also []string) (int, error) {
 	path := url.URL{Path: "/v1/nodes/" + name + "/vouch", RawQuery: url.Values{"also": also}.Encode()}
-	done, err := decode[host.Vouched](c.call(ctx, http.MethodPost, address, path.String(), nil))
+	done, err := decode[host.Vouched](c.Call(ctx, http.MethodPost, address, path.String(), nil))
 	return done.Replicas, err
 }
 
@@ -148,8 +149,8 @@ func decode[T any](body []byte, err error) (answer T, _ error) {
 // UnavailableError says that no node gave an answer in time. The request may have had its effect.
 type UnavailableError struct{ error }
 
-// call sends one HTTP request to a node, and returns the body of its answer, or its problem as an error.
-func (c *Client) call(ctx context.Context, method, address, path string, body []byte) ([]byte, error) {
+// Call sends one HTTP request to a node, and returns the body of its answer, or its problem as an error.
+func (c *Client) Call(ctx context.Context, method, address, path string, body []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	as := c.Access
@@ -175,7 +176,7 @@ func (c *Client) call(ctx context.Context, method, address, path string, body []
 	if resp.StatusCode >= http.StatusMultipleChoices {
 		problem := struct{ Detail string }{"is this a Verdict node?"}
 		_ = json.NewDecoder(resp.Body).Decode(&problem) // a proxy's page has no detail
-		return nil, &refusal{resp.StatusCode, fmt.Sprintf("%s says %s: %s", address, resp.Status, problem.Detail), resp.Header.Get(cmdtoken.Header)}
+		return nil, &Refusal{resp.StatusCode, fmt.Sprintf("%s says %s: %s", address, resp.Status, problem.Detail), resp.Header.Get(cmdtoken.Header)}
 	}
 	if cluster == "" {
 		return nil, fmt.Errorf("%s: %w", address, access.ErrUnnamed)
@@ -186,14 +187,14 @@ func (c *Client) call(ctx context.Context, method, address, path string, body []
 	return io.ReadAll(resp.Body)
 }
 
-// refusal is a node's answer with an error status.
-type refusal struct {
-	status int
+// Refusal is a node's answer with an error status.
+type Refusal struct {
+	Status int
 	text   string
 	token  string // a newer one, with which to ask again
 }
 
-func (r *refusal) Error() string { return r.text }
+func (r *Refusal) Error() string { return r.text }
 
 // retryGap is the rest between two tries of a request.
 const retryGap = 100 * time.Millisecond
@@ -218,7 +219,7 @@ func (c *Client) order(ctx context.Context, t *cmdtoken.Token, path string, body
 // present sends an order with its token until one node answers, and reports whether that has renewed the token instead.
 func (c *Client) present(ctx context.Context, t *cmdtoken.Token, path string, body []byte) (answer []byte, renewed bool, err error) {
 	answer, err = c.callAny(context.WithValue(ctx, tokenKey{}, t), http.MethodPost, path, body)
-	if r, refused := errors.AsType[*refusal](err); refused {
+	if r, refused := errors.AsType[*Refusal](err); refused {
 		if newer, bad := cmdtoken.Parse(r.token); bad == nil {
 			*t, renewed = newer, true
 		}
@@ -246,11 +247,11 @@ func (c *Client) callAny(ctx context.Context, method, path string, body []byte) 
 			chosen = &address
 			c.chosen.Store(chosen)
 		}
-		answer, err = c.call(ctx, method, *chosen, path, body)
+		answer, err = c.Call(ctx, method, *chosen, path, body)
 		if errors.Is(err, access.ErrWrongCluster) && len(c.Addresses) == 1 {
 			return nil, err
 		}
-		if r, refused := errors.AsType[*refusal](err); err == nil || refused && r.status < http.StatusInternalServerError {
+		if r, refused := errors.AsType[*Refusal](err); err == nil || refused && r.Status < http.StatusInternalServerError {
 			return answer, err
 		} else if refused {
 			refusedWith = err
@@ -285,14 +286,14 @@ func (c *Client) readiest(ctx context.Context, tries map[string]int) (best strin
 	for _, address := range c.Addresses {
 		asker := Client{Access: c.Access, Cluster: c.Cluster, Timeout: c.Timeout} // these calls outlive this function
 		go func() {
-			_, err := asker.call(ctx, http.MethodGet, address, "/readyz", nil)
+			_, err := asker.Call(ctx, http.MethodGet, address, "/readyz", nil)
 			replies <- reply{address, err}
 		}()
 	}
 	foreign := 0
 	for range c.Addresses {
 		r := <-replies
-		switch _, refused := errors.AsType[*refusal](r.err); {
+		switch _, refused := errors.AsType[*Refusal](r.err); {
 		case r.err == nil && tries[r.address] == 0:
 			return r.address, nil
 		case errors.Is(r.err, access.ErrWrongCluster):

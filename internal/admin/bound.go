@@ -17,7 +17,7 @@ const fixedWidth = "fixed_width"
 
 // lacksFixedWidth reports whether a node of release 0.3.0 or earlier has refused that argument. It takes the order without it.
 func lacksFixedWidth(err error) bool {
-	r, refused := errors.AsType[*refusal](err)
+	r, refused := errors.AsType[*Refusal](err)
 	return refused && strings.Contains(r.text, `"`+fixedWidth+`" is not one value`)
 }
 

@@ -202,7 +202,7 @@ func (c *Client) SparingStopped(ctx context.Context) (func(context.Context, uint
 	return func(ctx context.Context, group uint32, prefix, after string) (Page, error) {
 		path := exportPath(group, prefix, after) + "&gaps=true"
 		if address := c.chosen.Load(); address != nil && view.Groups[group].Health == Stopped {
-			page, err := decodePage(c.call(ctx, http.MethodGet, *address, path, nil))
+			page, err := decodePage(c.Call(ctx, http.MethodGet, *address, path, nil))
 			if err != nil {
 				err = UnavailableError{err}
 			}

@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/admin/bootstrap"
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/local"
@@ -75,7 +75,7 @@ func startCluster(t testing.TB) (a, b, c *member) {
 func (m *member) bootstrap(as access.Client) {
 	ctx, cancel := context.WithTimeout(m.t.Context(), patience)
 	defer cancel()
-	_, err := admin.Bootstrap{Map: m.cfg.Node.Map, Access: as, Record: admin.RecordFile(m.t.TempDir() + "/founders.json")}.Run(ctx)
+	_, err := bootstrap.Bootstrap{Map: m.cfg.Node.Map, Access: as, Record: bootstrap.RecordFile(m.t.TempDir() + "/founders.json")}.Run(ctx)
 	must(m.t, err)
 }
 

@@ -62,7 +62,7 @@ func (c *Changer) Run(ctx context.Context) {
 		case <-poll:
 			poll = nil
 		}
-		if err := c.step(ctx, layout, &s, newSurvey()); err != nil && ctx.Err() == nil {
+		if err := c.step(ctx, layout, &s, newNodeReports()); err != nil && ctx.Err() == nil {
 			c.mesh.Log.Warn("cannot decide the next version of the map yet", "error", err)
 			c.rest(ctx)
 		}
@@ -120,7 +120,7 @@ func (c *Changer) isFirstCoordinator(layout *topology.Map) bool {
 }
 
 // step proposes the steps that are due, if any.
-func (c *Changer) step(ctx context.Context, layout *topology.Map, s *coordinator, heard *survey) error {
+func (c *Changer) step(ctx context.Context, layout *topology.Map, s *coordinator, heard *nodeReports) error {
 	if c.ask(ctx, heard, witnessesOf(layout)); layout != s.planned {
 		c.ask(ctx, heard, slices.Sorted(maps.Keys(c.healer.downFor(0))))
 	}
@@ -165,7 +165,7 @@ func (c *Changer) hasFormed(ctx context.Context, layout *topology.Map) bool {
 	if layout.Version > 0 {
 		return true
 	}
-	heard := newSurvey()
+	heard := newNodeReports()
 	c.ask(ctx, heard, append(c.maps.OtherMembers(), c.mesh.ID))
 	for group, seats := range layout.Groups {
 		if !slices.ContainsFunc(seats, func(s topology.Seat) bool {

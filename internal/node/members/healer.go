@@ -142,7 +142,7 @@ func (c *Changer) watch(ctx context.Context) {
 type round struct {
 	topology.Findings
 	layout   *topology.Map
-	heard    *survey
+	heard    *nodeReports
 	lost     func(id uint32) bool
 	unhealed map[uint32]int
 	outage   string                   // why healing holds off
@@ -155,7 +155,7 @@ type round struct {
 
 // heal makes one round, and proposes what that calls for.
 func (c *Changer) heal(ctx context.Context, layout *topology.Map, unhealed map[uint32]int) {
-	h, r := &c.healer, &round{layout: layout, heard: newSurvey(), lost: c.lost, unhealed: unhealed}
+	h, r := &c.healer, &round{layout: layout, heard: newNodeReports(), lost: c.lost, unhealed: unhealed}
 	c.ask(ctx, r.heard, append(h.suspects(layout), slices.Sorted(maps.Keys(unhealed))...))
 	elapsed := min(time.Since(h.last), longestRound)
 	h.last = time.Now()

@@ -41,7 +41,7 @@ func sixNodes(t *testing.T) *topology.Map {
 
 // finds plays a round in which every node is sound, except for the given ones.
 func (h *healer) finds(layout *topology.Map, elapsed time.Duration, unsound map[uint32]condition) *round {
-	r := &round{layout: layout, heard: newSurvey(), lost: func(uint32) bool { return false }}
+	r := &round{layout: layout, heard: newNodeReports(), lost: func(uint32) bool { return false }}
 	for _, n := range layout.Nodes {
 		if r.heard.nodes[n.ID] = unsound[n.ID]; unsound[n.ID] == unasked {
 			r.heard.nodes[n.ID] = sound
@@ -127,7 +127,7 @@ func TestALearnerIsDroppedForADeadNodesSeatOnlyIfItGetsThatSeat(t *testing.T) {
 	}
 	for third, want := range map[condition]bool{sound: true, silent: false, full: false} {
 		synctest.Test(t, func(t *testing.T) {
-			heard, network := newSurvey(), new(deadNetwork)
+			heard, network := newNodeReports(), new(deadNetwork)
 			heard.nodes = map[uint32]condition{1: sound, 2: silent, 3: third, 4: sound}
 			c := network.firstNodeOf(t, layout)
 			c.healer.down = map[uint32]time.Duration{2: lastingAfter}

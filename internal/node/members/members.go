@@ -3,7 +3,7 @@
 //
 //   - members.go: an operator's change begins, and its progress is reported
 //   - coordinator.go: the holders of the control group see every move through
-//   - survey.go: how far each replica has come
+//   - reports.go: how far each replica has come
 //   - plan.go: learners are chosen among the nodes that answer, and healing's at a limited rate
 //   - watch.go, healer.go, healing.go: nodes that are down are noticed, lose their seats, and the status says so
 //   - regroup.go: groups that many changes have scattered are brought together again
@@ -93,7 +93,7 @@ func (p *Plan) note(layout *topology.Map, d topology.Decision) {
 // Change begins the change if it has not begun yet, and says how far it has come. The caller repeats the call, at any node, until it is
 // Done, with a token that only follows: see package cmdtoken. It calls proposing before it proposes a new map.
 func (c *Changer) Change(ctx context.Context, change topology.Change, proposing func()) (Progress, error) {
-	heard, whole := newSurvey(), true
+	heard, whole := newNodeReports(), true
 	var made Plan
 	id, hasToken := cmdtoken.ID(ctx)
 	subjects, rivals := change.Subjects()
@@ -175,7 +175,7 @@ func preview(layout *topology.Map, d topology.Decision, plan Plan) (Progress, er
 func (c *Changer) progress(ctx context.Context, layout *topology.Map, change topology.Change) Progress {
 	awaited, done := layout.Awaited(change)
 	progress := Progress{Version: layout.Version, Begun: true, Done: done, Seats: len(awaited)}
-	heard := newSurvey()
+	heard := newNodeReports()
 	if done && change.AwaitsAll() {
 		away := nodesAway(layout)
 		// One that answers is about to get its share.

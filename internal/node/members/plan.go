@@ -10,7 +10,7 @@ import (
 )
 
 // plan adds the steps that choose learners. It asks each member that it would enrol or have copied, and plans again if one is away.
-func (c *Changer) plan(ctx context.Context, layout *topology.Map, d topology.Decision, heard *survey) (topology.Decision, error) {
+func (c *Changer) plan(ctx context.Context, layout *topology.Map, d topology.Decision, heard *nodeReports) (topology.Decision, error) {
 	for {
 		away := heard.away()
 		d.Full = heard.full()
@@ -44,7 +44,7 @@ const healingLearners = 16
 
 // pace takes those enrolments out of a plan that would have healing copy too much at once. Later plans make them. If the control group
 // is to be healed, it begins alone. A group that cannot be copied takes up nobody's turn.
-func pace(layout *topology.Map, plan topology.Decision, given int, heard *survey) (topology.Decision, error) {
+func pace(layout *topology.Map, plan topology.Decision, given int, heard *nodeReports) (topology.Decision, error) {
 	enrols := func(step topology.Step) bool { return step.Kind == moves.Enrol }
 	first := slices.IndexFunc(plan.Steps[given:], enrols)
 	if first < 0 {
@@ -80,8 +80,8 @@ func pace(layout *topology.Map, plan topology.Decision, given int, heard *survey
 	return plan, nil
 }
 
-// stopped reports whether the survey shows that too few of a group's holders vote.
-func (s *survey) stopped(layout *topology.Map, group uint32) bool {
+// stopped reports whether the reports show that too few of a group's holders vote.
+func (s *nodeReports) stopped(layout *topology.Map, group uint32) bool {
 	seats, voters := layout.Groups[group], 0
 	for _, seat := range seats {
 		if s.nodes[seat.Node] == unasked || s.replica(group, seat.Holder()).Stage == moves.Voting || s.replica(group, seat.Incumbent()).Stage == moves.Voting {
@@ -92,7 +92,7 @@ func (s *survey) stopped(layout *topology.Map, group uint32) bool {
 }
 
 // stoppedGroups asks the nodes that some moves depend on, and returns those of their groups that have stopped.
-func (c *Changer) stoppedGroups(ctx context.Context, heard *survey, layout *topology.Map, all []topology.Move) (groups []uint32) {
+func (c *Changer) stoppedGroups(ctx context.Context, heard *nodeReports, layout *topology.Map, all []topology.Move) (groups []uint32) {
 	var nodes []uint32
 	for _, move := range all {
 		groups, nodes = append(groups, move.Group), append(nodes, move.To.Node)

@@ -54,7 +54,7 @@ func (c *Changer) regroup(ctx context.Context, layout *topology.Map, steps []top
 			takers = append(takers, n.ID)
 		}
 	}
-	heard := newSurvey()
+	heard := newNodeReports()
 	if c.ask(ctx, heard, takers); len(heard.away()) > 0 || !heard.allVote(layout) {
 		return
 	}

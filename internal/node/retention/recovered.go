@@ -100,7 +100,7 @@ func receiptIn(entry replica.Entry) (r Receipt, is bool) {
 	return r, is
 }
 
-// MarkerShownBy returns the marker of a seal or of a single slot, if a record of the books is its receipt, or one of
+// MarkerShownBy returns the marker of a seal or of a single slot, if a record of this package is its receipt, or one of
 // [Handover.Deferred]. A recovery may find nothing else of it: an earlier one may have left the seal out,
 // and only a slot's own group has its marker.
 // A vote will do, since a receipt is proposed only once it is true.

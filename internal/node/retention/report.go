@@ -7,7 +7,7 @@ import (
 	"github.com/verdict-project/verdict/internal/store/usage"
 )
 
-// Report is what one node knows of the books, without asking any other.
+// Report is what one node knows of seals and retention, without asking any other.
 type Report struct {
 	// Ledger has the latest watermarks in its rules.
 	Ledger Ledger `json:"ledger,omitzero"`

@@ -121,15 +121,15 @@ func (k *Coordinator) answerSurvey(q surveyQuestion) (answer []*alike, _ error) 
 	return answer, nil
 }
 
-// survey has, for each group, the dated markers of those holders that have answered. Equal sets are one pointer.
-type survey [][]*seal.Markers
+// groupMarkers has, for each group, the dated markers of those holders that have answered. Equal sets are one pointer.
+type groupMarkers [][]*seal.Markers
 
 // survey waits for no further node once enough holders of each group have answered.
-func (k *Coordinator) survey(ctx context.Context, q surveyQuestion, enough int) survey {
+func (k *Coordinator) survey(ctx context.Context, q surveyQuestion, enough int) groupMarkers {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	layout := k.maps.Map()
-	found, sets := make(survey, len(layout.Groups)), map[string]*seal.Markers{}
+	found, sets := make(groupMarkers, len(layout.Groups)), map[string]*seal.Markers{}
 	var mu sync.Mutex
 	var asking errgroup.Group
 	asking.SetLimit(maxAsked)
@@ -159,7 +159,7 @@ func (k *Coordinator) survey(ctx context.Context, q surveyQuestion, enough int) 
 }
 
 // begun returns the retirements that every group must have. A loose one of release 0.2.0 must delete no more names without a date.
-func (s survey) begun() (begun *seal.Markers) {
+func (s groupMarkers) begun() (begun *seal.Markers) {
 	seen := map[*seal.Markers]bool{}
 	for _, markers := range slices.Concat(s...) {
 		if seen[markers] {
@@ -176,12 +176,12 @@ func (s survey) begun() (begun *seal.Markers) {
 }
 
 // onlySealed returns the watermarks that some replica has closed or sealed, and none has retired.
-func (s survey) onlySealed() *seal.Markers {
+func (s groupMarkers) onlySealed() *seal.Markers {
 	all := s.merged()
 	return stream.SetOf(stream.SpansOf(all.Since(all.Retired())), seal.Sealed)
 }
 
-func (s survey) merged() (all *seal.Markers) {
+func (s groupMarkers) merged() (all *seal.Markers) {
 	seen := map[*seal.Markers]bool{}
 	for _, markers := range slices.Concat(s...) {
 		if !seen[markers] {
@@ -218,7 +218,7 @@ func (k *Coordinator) recordSeals(ctx context.Context, seals *seal.Markers) (set
 }
 
 // behind returns the groups with a majority in reach but none that has all the markers, and what they lack.
-func (s survey) behind(markers *seal.Markers, majority int) (groups []uint32, lacking *seal.Markers) {
+func (s groupMarkers) behind(markers *seal.Markers, majority int) (groups []uint32, lacking *seal.Markers) {
 	lacks := map[*seal.Markers]*seal.Markers{}
 	for group, replicas := range s {
 		var missing *seal.Markers

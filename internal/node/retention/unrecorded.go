@@ -39,7 +39,7 @@ func (k *Coordinator) readSteps(ctx context.Context, b *Contents) error {
 
 // unfinished returns, as seals, the watermarks that no group has retired on a majority. An export or a feed reads only a majority,
 // and may miss a retirement that fewer have. Of a loose retirement, only the strict part is meant for every group.
-func (s survey) unfinished(majority int) *seal.Markers {
+func (s groupMarkers) unfinished(majority int) *seal.Markers {
 	var steps []stream.Span
 	for m := range s.merged().All {
 		if m.Stage < seal.Retired {
@@ -52,7 +52,7 @@ func (s survey) unfinished(majority int) *seal.Markers {
 }
 
 // retiredBy reports whether so many replicas of one group have retired a span.
-func (s survey) retiredBy(replicas int, span seal.Span) bool {
+func (s groupMarkers) retiredBy(replicas int, span seal.Span) bool {
 	lacks := func(has *seal.Markers) bool { return has.StageOf(span) < seal.Retired }
 	return slices.ContainsFunc(s, func(group []*seal.Markers) bool {
 		return len(slices.DeleteFunc(slices.Clone(group), lacks)) >= replicas

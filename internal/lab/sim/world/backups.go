@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/client"
-	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/admin/bootstrap"
 	"github.com/verdict-project/verdict/internal/archive"
 	"github.com/verdict-project/verdict/internal/backup"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -161,7 +161,7 @@ func (a action) foundForRestore() bool {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), local.RecoveryTime)
 	defer cancel()
-	_, err = admin.Bootstrap{Map: a.layout, Record: &foundersRecord{}}.Run(ctx)
+	_, err = bootstrap.Bootstrap{Map: a.layout, Record: &foundersRecord{}}.Run(ctx)
 	return a.judge(history.Recovers, err == nil, "", "bootstrap for a restore: %v", err) && a.awaitNewCluster()
 }
 

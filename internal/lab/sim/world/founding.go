@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/admin/bootstrap"
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/local"
@@ -43,7 +43,7 @@ func (r *foundersRecord) Replace(_ context.Context, record []byte) error {
 func (w *world) bootstrap(record *foundersRecord, limit time.Duration) error {
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
-	_, err := admin.Bootstrap{Map: w.founding, Record: record}.Run(ctx)
+	_, err := bootstrap.Bootstrap{Map: w.founding, Record: record}.Run(ctx)
 	w.log.Info("bootstrap has ended", "error", err)
 	return err
 }

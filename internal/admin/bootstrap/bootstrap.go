@@ -1,9 +1,11 @@
-package admin
+// Package bootstrap founds a new cluster, once, and keeps the record of the disks on which it did.
+package bootstrap
 
 import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -183,7 +186,7 @@ func (f *founding) survey(ctx context.Context) error {
 
 // followMap takes a later map from a node, since the members may have changed since the cluster file was written.
 func (f *founding) followMap(ctx context.Context, address string) bool {
-	file, err := f.call(ctx, http.MethodGet, address, mapPath)
+	file, err := f.call(ctx, http.MethodGet, address, admin.MapPath)
 	if err != nil {
 		return false
 	}
@@ -195,17 +198,20 @@ func (f *founding) followMap(ctx context.Context, address string) bool {
 	return true
 }
 
-// call may be used by many goroutines at once, which a [Client] may not.
+// call may be used by many goroutines at once, which a [admin.Client] may not.
 func (f *founding) call(ctx context.Context, method, address, path string) ([]byte, error) {
-	c := Client{Access: f.Access, Cluster: f.Map.Cluster.String(), Timeout: askPatience}
-	return c.call(ctx, method, address, path, nil)
+	c := admin.Client{Access: f.Access, Cluster: f.Map.Cluster.String(), Timeout: askPatience}
+	return c.Call(ctx, method, address, path, nil)
 }
 
 func (f *founding) askEach(ctx context.Context, nodes []topology.Node, method string, path func(topology.Node) string) ([]host.Founding, []error) {
 	reports := make([]host.Founding, len(nodes))
-	return reports, each(nodes, func(i int, n topology.Node) (err error) {
-		reports[i], err = decode[host.Founding](f.call(ctx, method, n.Address, path(n)))
-		return err
+	return reports, each(nodes, func(i int, n topology.Node) error {
+		body, err := f.call(ctx, method, n.Address, path(n))
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(body, &reports[i])
 	})
 }
 
@@ -226,8 +232,8 @@ func each(nodes []topology.Node, ask func(int, topology.Node) error) []error {
 
 // isLasting reports whether an error is a mistake of the operator's, which no wait will mend.
 func isLasting(err error) bool {
-	if r, refused := errors.AsType[*refusal](err); refused {
-		return r.status < http.StatusInternalServerError && r.status != http.StatusTooManyRequests && r.status != http.StatusRequestTimeout
+	if r, refused := errors.AsType[*admin.Refusal](err); refused {
+		return r.Status < http.StatusInternalServerError && r.Status != http.StatusTooManyRequests && r.Status != http.StatusRequestTimeout
 	}
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	return untrusted || errors.Is(err, http.ErrSchemeMismatch) || errors.Is(err, access.ErrWrongCluster)
@@ -235,7 +241,7 @@ func isLasting(err error) bool {
 
 // hint returns the likely cure for an error that lasts.
 func (f *founding) hint(err error) string {
-	if r, refused := errors.AsType[*refusal](err); refused && r.status == http.StatusBadRequest && f.Access.TLS == nil {
+	if r, refused := errors.AsType[*admin.Refusal](err); refused && r.Status == http.StatusBadRequest && f.Access.TLS == nil {
 		return ". If the nodes run with --tls, give --ca and an administrator's --credential"
 	}
 	return ""

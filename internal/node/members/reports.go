@@ -13,7 +13,7 @@ import (
 
 const topicStages = "stages"
 
-// condition is what a survey has found of a node.
+// condition is what has been found of a node.
 type condition uint8
 
 const (
@@ -25,8 +25,8 @@ const (
 	sound
 )
 
-// survey holds what some nodes have said of their replicas.
-type survey struct {
+// nodeReports holds what some nodes have said of their replicas.
+type nodeReports struct {
 	nodes    map[uint32]condition
 	replicas map[replicaID]host.ReplicaStage
 	parked   map[uint32]bool     // of each node that has answered
@@ -38,12 +38,12 @@ type replicaID struct {
 	tenure moves.Tenure
 }
 
-func newSurvey() *survey {
-	return &survey{map[uint32]condition{}, map[replicaID]host.ReplicaStage{}, map[uint32]bool{}, map[uint32][]uint32{}}
+func newNodeReports() *nodeReports {
+	return &nodeReports{map[uint32]condition{}, map[replicaID]host.ReplicaStage{}, map[uint32]bool{}, map[uint32][]uint32{}}
 }
 
 // replica returns how far a node has come in a term. What it says of any other term does not count.
-func (s *survey) replica(group uint32, t moves.Tenure) host.ReplicaStage {
+func (s *nodeReports) replica(group uint32, t moves.Tenure) host.ReplicaStage {
 	replica := s.replicas[replicaID{group, t}]
 	if replica.Stage = max(replica.Stage, moves.Copying); s.nodes[t.Node] != sound {
 		replica.Stage = moves.Away
@@ -52,7 +52,7 @@ func (s *survey) replica(group uint32, t moves.Tenure) host.ReplicaStage {
 }
 
 // away returns the nodes that were asked, and are not sound.
-func (s *survey) away() map[uint32]bool {
+func (s *nodeReports) away() map[uint32]bool {
 	away := map[uint32]bool{}
 	for id, found := range s.nodes {
 		if found != sound {
@@ -63,14 +63,14 @@ func (s *survey) away() map[uint32]bool {
 }
 
 // full returns those of them whose disks have no room.
-func (s *survey) full() map[uint32]bool {
+func (s *nodeReports) full() map[uint32]bool {
 	nodes := s.away()
 	maps.DeleteFunc(nodes, func(id uint32, _ bool) bool { return s.nodes[id] != full })
 	return nodes
 }
 
 // allVote reports whether the holder of every seat has said that it votes.
-func (s *survey) allVote(layout *topology.Map) bool {
+func (s *nodeReports) allVote(layout *topology.Map) bool {
 	for group, seats := range layout.Groups {
 		if slices.ContainsFunc(seats, func(seat topology.Seat) bool { return s.replica(uint32(group), seat.Holder()).Stage != moves.Voting }) {
 			return false
@@ -80,7 +80,7 @@ func (s *survey) allVote(layout *topology.Map) bool {
 }
 
 // othersReach reports whether most of a node's neighbours have answered, and do not miss it. It is then only out of this node's reach.
-func (s *survey) othersReach(layout *topology.Map, id uint32) bool {
+func (s *nodeReports) othersReach(layout *topology.Map, id uint32) bool {
 	if len(s.nodes) < len(layout.Nodes) || s.nodes[id] != silent {
 		return false
 	}
@@ -114,8 +114,8 @@ func (c *Changer) answerStages([]byte) ([]byte, error) {
 	return b, nil
 }
 
-// ask adds those of the nodes to a survey that it does not have yet.
-func (c *Changer) ask(ctx context.Context, s *survey, nodes []uint32) {
+// ask adds the reports of those nodes that have not been asked yet.
+func (c *Changer) ask(ctx context.Context, s *nodeReports, nodes []uint32) {
 	var asked []uint32
 	for _, id := range nodes {
 		if s.nodes[id] == unasked {
