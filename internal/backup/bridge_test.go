@@ -16,6 +16,7 @@ import (
 
 // The result would live on in its copy at pay/once/1.
 func TestABridgedLogIsRetiredOnlyAsAWhole(t *testing.T) {
+	t.Parallel()
 	c := startTarget(t)
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 1)
@@ -55,6 +56,7 @@ func TestABridgedLogIsRetiredOnlyAsAWhole(t *testing.T) {
 
 // A standby is restored again and again, so a marker can follow its decision.
 func TestALaterRunRetiresASlotThatIsInNoLongLog(t *testing.T) {
+	t.Parallel()
 	c := startTarget(t)
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 1)
@@ -72,6 +74,7 @@ func TestALaterRunRetiresASlotThatIsInNoLongLog(t *testing.T) {
 }
 
 func TestALogThatIsKnownByItsBridgeAloneIsNotCut(t *testing.T) {
+	t.Parallel()
 	c := startTarget(t)
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 1)
@@ -86,6 +89,7 @@ func TestALogThatIsKnownByItsBridgeAloneIsNotCut(t *testing.T) {
 }
 
 func TestARetiredEndIsBridgedIfAnEarlySlotShowsItsLog(t *testing.T) {
+	t.Parallel()
 	c := startTarget(t)
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 1)
@@ -100,6 +104,7 @@ func TestARetiredEndIsBridgedIfAnEarlySlotShowsItsLog(t *testing.T) {
 
 // Such a cluster fills nothing by itself, so the restore has to look at the early slots.
 func TestARetiredEndIsBridgedInAClusterOfAnEarlyLevel(t *testing.T) {
+	t.Parallel()
 	c := startTarget(t)
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 1)

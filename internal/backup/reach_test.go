@@ -70,6 +70,7 @@ func TestAStepThatTheLastReleaseRecordedIsInDoubtUntilItsGroupIsHeard(t *testing
 
 // The first header is all that release 0.2.0 records of a step, however few groups it has reached.
 func TestARestoreAsksAboutTheNamesThatAHalfDoneStepMayHaveKept(t *testing.T) {
+	t.Parallel()
 	step := []stream.Span{{Span: seal.Dated("r/", 1_700_000_000_000)}}
 	for _, h := range []header{{additions: additions{Retired: step}}, {additions: additions{Retired: step, Sealed: prefixes("r"), Reach: []Reach{{step[0], []byte{1}, true}}}}} {
 		for choice, want := range map[admin.UndatedNames]string{admin.KeepUndated: "1=v r/1999/03/01HR7=v", admin.RetireUndated: "1=v"} {
@@ -120,6 +121,7 @@ func TestARunDoesNotKeepUndatedNamesWhoseRetirementIsUnderWay(t *testing.T) {
 }
 
 func TestARunAfterOneThatLeftOutUndatedNamesLoadsThemOrFails(t *testing.T) {
+	t.Parallel()
 	step := stream.Span{Span: seal.Dated("r/", 1_700_000_000_000)}
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 1)

@@ -76,6 +76,7 @@ func (c *target) expectNotWhole(err, want error) {
 func prefixes(prefix string) []stream.Span { return []stream.Span{{Span: seal.Prefix(prefix)}} }
 
 func TestADamagedBackupIsRestoredOnlyOnRequestAndALaterRunAddsTheRest(t *testing.T) {
+	t.Parallel()
 	old, c := ticking{start: time.Now()}, startTarget(t)
 	f, _ := memFolder(t)
 	w := old.fill(t, f, 5)
@@ -99,6 +100,7 @@ func TestADamagedBackupIsRestoredOnlyOnRequestAndALaterRunAddsTheRest(t *testing
 }
 
 func TestASlotWithTwoDecisionsHoldsUpEveryRunUntilAnOperatorHasActed(t *testing.T) {
+	t.Parallel()
 	c := startTarget(t)
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 3)
@@ -146,6 +148,7 @@ func TestALaterRunSkipsWhatWasLoadedAndNoMore(t *testing.T) {
 }
 
 func TestALogIsRetiredOnlyAsAWholeBeforeTheOpeningAndThenNotBridged(t *testing.T) {
+	t.Parallel()
 	c := startTarget(t)
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 1)
@@ -164,6 +167,7 @@ func TestALogIsRetiredOnlyAsAWholeBeforeTheOpeningAndThenNotBridged(t *testing.T
 }
 
 func TestALogWhoseLastSlotWasRetiredBeforeTheBackupIsBridged(t *testing.T) {
+	t.Parallel()
 	c := startTarget(t)
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 1)
@@ -177,6 +181,7 @@ func TestALogWhoseLastSlotWasRetiredBeforeTheBackupIsBridged(t *testing.T) {
 }
 
 func TestTheOldLinesOfAFolderAreDoubtedOnceItsClusterSaysThatItRanWithoutTLS(t *testing.T) {
+	t.Parallel()
 	for _, plain := range []bool{false, true} {
 		c, source := startTarget(t), ticking{start: time.Now().Add(time.Hour)}
 		f, _ := memFolder(t)
@@ -196,6 +201,7 @@ func TestTheOldLinesOfAFolderAreDoubtedOnceItsClusterSaysThatItRanWithoutTLS(t *
 }
 
 func TestARestoreBridgesNoGapThatALaterRunOrAnImportMayFill(t *testing.T) {
+	t.Parallel()
 	const claim, result = "once/2 claim", "once/2 result"
 	c := startTarget(t)
 	f, _ := memFolder(t)
@@ -221,6 +227,7 @@ func TestARestoreBridgesNoGapThatALaterRunOrAnImportMayFill(t *testing.T) {
 }
 
 func TestTheDecisionToKeepCanBeImportedAsARestorePrintsIt(t *testing.T) {
+	t.Parallel()
 	c := startTarget(t)
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 1)
@@ -243,6 +250,7 @@ func TestTheDecisionToKeepCanBeImportedAsARestorePrintsIt(t *testing.T) {
 }
 
 func TestALogThatIsNamedAsTheClusterOpensIsBridgedOrRefused(t *testing.T) {
+	t.Parallel()
 	const logs = 300
 	c := startTarget(t)
 	f, _ := memFolder(t)

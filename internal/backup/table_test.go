@@ -252,6 +252,7 @@ func TestTablesAreRestoredIntoAnyNumberOfGroupsByAnyNumberOfCopies(t *testing.T)
 }
 
 func TestATableOverwritesNeitherAnImportNorASeal(t *testing.T) {
+	t.Parallel()
 	old := newTabled(1, 9)
 	old.old["twice"] = old.old["private/1"].Merge(old.old["private/2"])
 	f := old.backedUp(t)
@@ -282,6 +283,7 @@ func TestATableOverwritesNeitherAnImportNorASeal(t *testing.T) {
 }
 
 func TestNothingIsSealedWhileTablesAreLoading(t *testing.T) {
+	t.Parallel()
 	c := startTarget(t)
 	_, err := c.SetRestore(t.Context(), topology.Restore{Stage: topology.RestoreLoading, Source: "old", Loaded: topology.LoadingTables + " " + topology.Replacing})
 	must(t, err)
@@ -327,6 +329,7 @@ func TestADamagedTableKeepsTheClusterClosedAndALaterRunLoadsOnlyTheRest(t *testi
 }
 
 func TestAResumedRestoreDoesNotCheckItsSegmentsAgain(t *testing.T) {
+	t.Parallel()
 	c := startTarget(t)
 	f, _ := memFolder(t)
 	w := ticking{start: time.Now()}.fill(t, f, 3)
@@ -374,6 +377,7 @@ func legible(t *testing.T, f Folder) (text []byte) {
 }
 
 func TestAnEncryptedBackupIsResumedAndMergedWithoutItsPrivateKeyAndShowsNoName(t *testing.T) {
+	t.Parallel()
 	public, private := newKeys(t)
 	_, another := newKeys(t)
 	f, _ := memFolder(t)
@@ -532,6 +536,7 @@ func TestABackupEndsOverALinkThatIsTooSlowForAllItsRequestsAtOnce(t *testing.T) 
 
 // An interrupted load may have reached only a minority. If the next backup lacked that slot, a majority could decide it anew.
 func TestAnInterruptedRestoreGoesOnOnlyWithTheSameTables(t *testing.T) {
+	t.Parallel()
 	old := newTabled(1, 9)
 	f, another := old.backedUp(t), old.backedUp(t)
 	fork, _ := memFolder(t) // the same backup, whose table was read a second time
@@ -569,6 +574,7 @@ func (c *target) interrupt(f Folder) {
 }
 
 func TestDamageIsNotAcceptedWhereItMayHideAnInterruptedLoad(t *testing.T) {
+	t.Parallel()
 	old, c := newTabled(1, 9), startTarget(t)
 	f := old.backedUp(t)
 	c.interrupt(f)
@@ -587,6 +593,7 @@ func TestDamageIsNotAcceptedWhereItMayHideAnInterruptedLoad(t *testing.T) {
 }
 
 func TestARunDoesNotForgetTheLoadsOfOneThatOvertookIt(t *testing.T) {
+	t.Parallel()
 	old, c := newTabled(1, 9), startTarget(t)
 	f, slow := old.backedUp(t), c.restoring(old.backedUp(t))
 	slow.Verified = func(Report) { c.interrupt(f) }

@@ -15,6 +15,7 @@ import (
 func halve(b []byte) []byte { return b[:len(b)/2] }
 
 func TestTheSoundPartsOfADamagedSegmentAreRestored(t *testing.T) {
+	t.Parallel()
 	old, c := ticking{start: time.Now()}, startTarget(t)
 	f, _ := memFolder(t)
 	w := old.fill(t, f, 32)
@@ -104,6 +105,7 @@ func TestVerifyPassesOnlyLinesThatARestoreWouldLoad(t *testing.T) {
 }
 
 func TestTheLongestKeysOfEarlierReleasesAreRestored(t *testing.T) {
+	t.Parallel()
 	c := startTarget(t)
 	f, _ := memFolder(t)
 	w, key := ticking{start: time.Now()}.fill(t, f, 1), strings.Repeat("k", 190)
