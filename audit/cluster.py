@@ -80,9 +80,9 @@ class Cluster:
             for i in nodes:
                 self.processes[i].send_signal(number)
             time.sleep(0.05)
-            if number == signal.SIGKILL:
+            if number in (signal.SIGKILL, signal.SIGTERM):  # after SIGTERM a node serves for some seconds more, if its readiness is watched
                 for i in nodes:
-                    self.processes[i].wait()
+                    self.processes[i].wait(30)
 
     def kill(self, *nodes): self.signal("kill", signal.SIGKILL, nodes)
     def pause(self, *nodes): self.signal("pause", signal.SIGSTOP, nodes)
@@ -91,7 +91,7 @@ class Cluster:
     def stop(self, *nodes):
         self.signal("stop", signal.SIGTERM, nodes)
         for i in nodes:
-            probe("SIGTERM stops a node cleanly", self.processes[i].wait(30) == 0)
+            probe("SIGTERM stops a node cleanly", self.processes[i].returncode == 0)
 
     def reboot(self, *nodes):
         self.signal("reboot", signal.SIGKILL, nodes)

@@ -168,7 +168,7 @@ def upgrade():
     time.sleep(2)
     probe("a new node takes no part among old ones", not c.ready(0))
     c.kill(3, 4)
-    c.stop(1, 2)  # last, since a node still votes for a moment after the log has it stopped
+    c.stop(1, 2)
     c.start(1, 2, 3, 4)
     time.sleep(0.05)  # they are opening their old data
     c.kill(2, 3)
