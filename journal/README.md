@@ -148,6 +148,8 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [Making it readable](making-it-readable.md) | Split by role, and later gathered by concern: from 97 packages to 60. It did not get smaller | Small files and packages are easy to read. |
 | [Tests that can be believed](believable-tests.md) | 14 of 24 deliberate bugs had passed the tests; starving and repeating them found a panic in the store, and a dial that lost a page | Coverage will show what is untested. |
 | [A faster gate](faster-ci.md) | Planted bugs are hunted in their rungs, for a tenth of the cost; jobs run in lanes; proofs are reused by the hash of their inputs | The simulator's builds are its cost. |
+| [One way to start a test's nodes](one-launcher.md) | Go's tests share one launcher, and the audit keeps its own | It will save 2,900 lines. |
+| [Small mismatches with specifications](small-mismatches.md) | Nine are mended, and three are deliberate | none recorded |
 
 ## Operating it
 

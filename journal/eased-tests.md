@@ -477,3 +477,11 @@ The simulated operator refused, since it vouches only for disks that have lost n
 The seed, the judge and its deadline are unchanged, and that run now recovers.
 A second reader found it as strict. Every real loss clears the mark, so no vouch is dishonest, and nothing changes while only a minority counts as lost, which is all that the manual promises to survive unaided.
 The count is of machines and not of one group's holders, so with more than five machines a needless wait for that vouch could pass.
+
+## Two GOAWAYs, and a listing that ended early
+
+- `TestAResultThatIsTooLargeEndsItsRun` took the first page of a listing for all of it. A page ends after 100 ms, so on a busy machine it was empty once. The test now follows the cursors, and still demands exactly one run.
+- `TestAStoppingServerAnswersWhatItHasBegunAndBeginsNoMore` and `TestAClientThatDawdlesIsCutOff` expected one GOAWAY, and now expect [two](small-mismatches.md). The first comes at the same moment as before. A request between them is now served, and one after the second is refused.
+- The audit logged a node as stopped 50 ms after SIGTERM, though a node serves for some seconds more if its readiness is watched. In a trial the judge took 446 right answers of that node for a minority's. The fault now lasts until the node has exited, as in `audit/machine.sh`.
+
+These changes have had no second reader.
