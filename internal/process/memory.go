@@ -3,7 +3,6 @@ package process
 import (
 	"os"
 	"runtime/debug"
-	"sync/atomic"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -29,9 +28,6 @@ var (
 	granted memory = baseMemory
 	limits  bool
 )
-
-// knownConns is what AllowFor was told last.
-var knownConns atomic.Int64
 
 func findMemory() memory {
 	limit, _ := memlimit.FromSystem() // 0 if it cannot tell
@@ -61,7 +57,7 @@ func (m memory) forCrowd() int64 { return max(int64(m)-baseMemory, 0) / 4 }
 
 // AllowFor sets the runtime's limit for so many connections of known callers. Strangers get no more room, however many they are.
 func AllowFor(conns int) {
-	if knownConns.Store(int64(conns)); limits {
+	if limits {
 		debug.SetMemoryLimit(granted.limitFor(conns))
 	}
 }

@@ -28,9 +28,6 @@ const (
 	littleGarbage = 1 << 20
 	restPeriod    = 5 * time.Second
 	fewGoroutines = 16
-
-	// crowd is how many connections make huge pages worth their stalls. With few, they gain nothing.
-	crowd = 1000
 )
 
 // Cores is how many cores the process may use, by its affinity and its container's limit.
@@ -99,7 +96,7 @@ func CollectSeldom(garbage int64) {
 
 // ShrinkAtRest gives memory back whenever the node comes to rest, until ctx ends.
 // With so much room for garbage, a quiet node would otherwise keep all that its
-// start and its last busy spell had left, and that grows with the cluster. A node that serves a crowd gets huge pages.
+// start and its last busy spell had left, and that grows with the cluster.
 func ShrinkAtRest(ctx context.Context) {
 	var before, shrunk usage
 	for ticks := time.Tick(restPeriod); ; {
@@ -113,8 +110,6 @@ func ShrinkAtRest(ctx context.Context) {
 			runtime.GC() // pools take two collections to empty
 			debug.FreeOSMemory()
 			shrunk = now
-		} else if now.allocated-before.allocated >= littleGarbage && knownConns.Load() >= crowd {
-			useHugePages()
 		}
 		before = now
 	}
