@@ -47,7 +47,8 @@ const (
 // NewLoop starts a loop, which calls endBatch after each round, and when a reader leaves. It may lead a rhythm, unless that is nil.
 // It returns nil unless this is Linux, and the process has a descriptor to spare.
 func NewLoop(endBatch func(), rhythm *Rhythm) *Loop {
-	l := &Loop{endBatch: endBatch, rhythm: rhythm}
+	now := time.Now()
+	l := &Loop{endBatch: endBatch, rhythm: rhythm, polled: now, counted: now}
 	if !l.poller.open() {
 		return nil
 	}

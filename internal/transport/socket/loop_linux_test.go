@@ -173,3 +173,23 @@ func TestALoopKnowsHowLongItsConnectionsWaitForTheirTurns(t *testing.T) {
 		t.Errorf("a lap of %d connections took %v at most", conns, longest)
 	}
 }
+
+func TestALoopsFirstInputIsNeitherACrowdNorLate(t *testing.T) {
+	began, rhythm := time.Now(), &socket.Rhythm{Beat: func() time.Duration { return 0 }}
+	l := socket.NewLoop(func() {}, rhythm)
+	t.Cleanup(l.Close)
+	near, far := pair(t)
+	read := make(chan struct{})
+	near.Rest(l, func() {
+		defer close(read)
+		now := time.Now()
+		if behind := l.Behind(now); rhythm.Leads() || behind > now.Sub(began) {
+			t.Errorf("at its first input the loop leads (%v), or is %v behind", rhythm.Leads(), behind)
+		}
+		near.Leave()
+	})
+	if _, err := far.Write([]byte{0}); err != nil {
+		t.Fatal(err)
+	}
+	<-read
+}
