@@ -3,6 +3,7 @@ package process
 import (
 	"os"
 	"runtime/debug"
+	"runtime/metrics"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -18,6 +19,8 @@ const (
 	MemoryLimit = baseMemory / 4 * 3
 	// connBytes is what a connection holds between requests in HTTP/1.1, which is the dearest kind.
 	connBytes = 32 << 10
+	// crowd is how many connections make collections long.
+	crowd = 1000
 )
 
 // memory is the bytes that a process may use. It is 0 if they are not known.
@@ -56,10 +59,28 @@ func (m memory) fit(bytes int64) int64 {
 func (m memory) forCrowd() int64 { return max(int64(m)-baseMemory, 0) / 4 }
 
 // AllowFor sets the runtime's limit for so many connections of known callers. Strangers get no more room, however many they are.
+// Call it every second or so, since it also fits the room for garbage to what is live.
 func AllowFor(conns int) {
-	if limits {
-		debug.SetMemoryLimit(granted.limitFor(conns))
+	if !limits {
+		return
 	}
+	limit := granted.limitFor(conns)
+	if debug.SetMemoryLimit(limit); os.Getenv("GOGC") == "" {
+		scanned := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+		metrics.Read(scanned)
+		debug.SetGCPercent(garbagePercent(conns, int64(scanned[0].Value.Uint64()+scanned[1].Value.Uint64()), limit))
+	}
+}
+
+// garbagePercent is the runtime's GOGC. A collection visits some fifty objects for each connection, so with a crowd it lasts long enough
+// to set the 99th percentile (journal/waits-that-a-node-adds.md). Garbage may then fill three quarters of the limit. The last quarter is kept
+// free, since a node that reaches its limit closes connections.
+func garbagePercent(conns int, live, limit int64) int {
+	const usual, most = 100, 400
+	if conns < crowd || live == 0 {
+		return usual
+	}
+	return int(min(max(100*(limit/4*3-live)/live, usual), most))
 }
 
 // limitFor lets connections have a quarter of the usual limit. It adds a third to the rest, since live memory may fill only three quarters of a limit.

@@ -19,3 +19,18 @@ func TestMemoryIsDividedByWhatTheProcessHas(t *testing.T) {
 		t.Error("this machine's memory is unknown")
 	}
 }
+
+func TestOnlyACrowdGetsMoreRoomForGarbageAndNeverUpToTheLimit(t *testing.T) {
+	for _, c := range []struct {
+		conns           int
+		live, collectAt int64 // in MiB, of a limit of 768
+	}{
+		{0, 96, 192}, {999, 96, 192},
+		{4000, 96, 480}, {4000, 144, 576}, {4000, 288, 576},
+		{4000, 400, 800}, // as without a crowd, so the limit decides
+	} {
+		if got := c.live + c.live*int64(garbagePercent(c.conns, c.live<<20, MemoryLimit))/100; got != c.collectAt {
+			t.Errorf("with %d connections and %d MiB live, Go would collect at %d MiB, want %d", c.conns, c.live, got, c.collectAt)
+		}
+	}
+}
