@@ -229,7 +229,7 @@ func (f *flusher) collect() (groups []*group, updates []store.Update, writes int
 func (f *flusher) release(groups []*group) {
 	out := f.host.node.Outbox.Begin()
 	defer out.End()
-	out.Flushed(time.Duration(f.took.Load()))
+	out.Flushed()
 	for i, g := range groups {
 		if i%Run == 0 {
 			warmFlushes(groups[i:min(i+Run, len(groups))])

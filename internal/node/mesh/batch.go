@@ -36,10 +36,10 @@ type Batch struct {
 	peers         []uint32 // those with messages queued
 	messages      int      // queued, in all
 	answers       []delivery
-	delivered     int           // how many of those have been made
-	flusher       Flusher       // set if it has urgent work
-	flushed       time.Duration // how long the flush took whose replies these are, if any
-	timed         bool          // the outbox's timer has begun it
+	delivered     int     // how many of those have been made
+	flusher       Flusher // set if it has urgent work
+	flushed       bool    // it holds the replies of a flush
+	timed         bool    // the outbox's timer has begun it
 }
 
 // pack is the small messages for one node.
@@ -198,8 +198,8 @@ func (out *Batch) Answer(t Ticket, outcome replica.Outcome, value string) {
 // NeedFlush has f woken after the output batch.
 func (out *Batch) NeedFlush(f Flusher) { out.flusher = f }
 
-// Flushed says that the output batch holds the replies of a flush, which took so long.
-func (out *Batch) Flushed(took time.Duration) { out.flushed = max(took, 1) }
+// Flushed says that the output batch holds the replies of a flush.
+func (out *Batch) Flushed() { out.flushed = true }
 
 func (out *Batch) deliverAnswers() {
 	// A refusal makes its call try elsewhere, which may add to out.answers.
@@ -219,11 +219,11 @@ func (out *Batch) End() {
 		out.RunSender.SendBits(out)
 		out.RunBits, out.RunSender = out.RunBits[:0], nil
 	}
-	if out.queuePacks(); len(out.peers) > 0 || out.flusher != nil || out.flushed > 0 || out.timed {
+	if out.queuePacks(); len(out.peers) > 0 || out.flusher != nil || out.flushed || out.timed {
 		out.outbox.release(out)
 	}
 	out.open.Add(-1)
 	out.peers, out.answers, out.delivered, out.messages = out.peers[:0], out.answers[:0], 0, 0
-	out.outbox, out.now, out.flusher, out.flushed, out.timed = nil, time.Time{}, nil, 0, false
+	out.outbox, out.now, out.flusher, out.flushed, out.timed = nil, time.Time{}, nil, false, false
 	outputBatches.Put(out)
 }

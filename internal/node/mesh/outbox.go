@@ -38,10 +38,11 @@ const GapVariable = "VERDICT_BENCH_GAP"
 // expensive or wait for a core, it is longer, and the batches grow with it. But by then calls have queued
 // for a millisecond, so a node whose traffic is dense keeps a short gap from the start.
 //
-// A batch that is due flushes first and writes afterwards, if its votes would otherwise just miss it, and wait a
-// whole gap for the next. The writes are as far apart as ever, so other messages wait no longer on average.
+// Flushes and writes each keep that pace. But the end of a flush writes whatever waits, unless another has just done so, or its votes
+// would be held a second time. While flushes come steadily, the other messages leave with their votes, so a node writes about
+// once for each flush (journal/waits-that-a-node-adds.md).
 //
-// While a loop leads the Rhythm, its rounds take the timer's place, and a batch begins only at the end of one. It thus takes along all that
+// While a loop leads the Rhythm, its rounds take the timer's place, and a flush begins only at the end of one. It thus takes along all that
 // the round has read.
 type Outbox struct {
 	network   OutboxNetwork
@@ -54,19 +55,29 @@ type Outbox struct {
 	open  [2]atomic.Int64
 	waits atomic.Uint32
 
-	mu      sync.Mutex
-	next    time.Duration // when the next batch may leave, from began
-	peers   []uint32      // those with messages queued
-	flusher Flusher       // set if a flush is due
-	timer   *time.Timer
-	holding bool // the timer is set
-	// flushTook is how long the last flush took, or 0 if it is overdue. awaitsFlush is set while a batch's writes wait for its flush.
-	flushTook   time.Duration
-	awaitsFlush bool
+	mu              sync.Mutex
+	flushes, writes pace
+	peers           []uint32 // those with messages queued
+	flusher         Flusher  // set if a flush is due
+	timer           *time.Timer
+	holding         bool // the timer is set
 	// messages have been sent since counted. dense says whether those before were many.
 	messages int
 	counted  time.Duration
 	dense    bool
+}
+
+// A pace keeps flushes or writes a gap apart. It is when the next may begin, from Outbox.began.
+type pace time.Duration
+
+// take reports whether one may begin, if need be early by so much. It then puts the next off by pause.
+func (p *pace) take(now, gap, early, pause time.Duration) bool {
+	next := time.Duration(*p)
+	if now+early < next {
+		return false
+	}
+	*p = pace(min(max(next, now-burst*gap), now) + pause)
+	return true
 }
 
 // OutboxNetwork is the part of a [peer.Network] that an Outbox uses.
@@ -118,27 +129,27 @@ func (o *Outbox) release(out *Batch) {
 	o.mu.Lock()
 	o.collect(out)
 	o.count(out.messages, now)
-	led := o.Rhythm.Leads()
-	switch {
-	case o.awaitsFlush && out.flushed > 0:
-		o.awaitsFlush, out.peers, o.peers = false, o.peers, out.peers
-	case led && !out.timed:
-	case len(o.peers) == 0 && o.flusher == nil:
-	case now >= o.next:
-		gap := o.Gap()
-		if o.dense {
-			gap = max(gap, denseGap)
-		}
-		o.next = max(o.next, now-burst*gap) + gap
-		if flusher, o.flusher = o.flusher, nil; o.awaitsFlush {
-			o.flushTook = 0
-		}
-		if o.awaitsFlush = flusher != nil && o.flushTook > 0 && now+o.flushTook < o.next; !o.awaitsFlush {
-			out.peers, o.peers = o.peers, out.peers
-		}
+	if len(o.peers) == 0 && o.flusher == nil {
+		o.mu.Unlock()
+		return
+	}
+	led, gap := o.Rhythm.Leads(), o.Gap()
+	if o.dense {
+		gap = max(gap, denseGap)
+	}
+	mayBegin, early, pause := !led || out.timed, time.Duration(0), gap
+	if o.flusher != nil && mayBegin && o.flushes.take(now, gap, 0, gap) {
+		flusher, o.flusher = o.flusher, nil
+	}
+	if out.flushed {
+		// The next flush will probably end within the pause, and take along what has gathered.
+		mayBegin, early, pause = true, gap*5/4, gap*3/2
+	}
+	if len(o.peers) > 0 && mayBegin && o.writes.take(now, gap, early, pause) {
+		out.peers, o.peers = o.peers, out.peers
 	}
 	if !led && !o.holding && (len(o.peers) > 0 || o.flusher != nil) {
-		o.hold(o.next - now)
+		o.hold(o.untilDue(now))
 	}
 	o.mu.Unlock()
 
@@ -161,9 +172,14 @@ func (o *Outbox) collect(out *Batch) {
 	if out.flusher != nil {
 		o.flusher = out.flusher
 	}
-	if out.flushed > 0 {
-		o.flushTook = out.flushed
+}
+
+// untilDue returns how soon the next flush may begin, or else the next writes.
+func (o *Outbox) untilDue(now time.Duration) time.Duration {
+	if wait := time.Duration(o.flushes) - now; wait > 0 {
+		return wait
 	}
+	return time.Duration(o.writes) - now
 }
 
 func (o *Outbox) count(messages int, now time.Duration) {
@@ -196,5 +212,5 @@ func (o *Outbox) beat() time.Duration {
 	out.End()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.next - time.Since(o.began)
+	return o.untilDue(time.Since(o.began))
 }

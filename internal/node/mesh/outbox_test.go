@@ -96,18 +96,18 @@ func TestDenseTrafficIsBatchedOnAQuickNetworkToo(t *testing.T) {
 // disk takes a while for each flush, and then has a vote to send.
 type disk struct {
 	*machine
+	takes            time.Duration
 	hung             atomic.Bool
 	votes, leftAtEnd atomic.Int64
 }
 
 func (d *disk) Wake() {
-	const takes = 650 * time.Microsecond
 	if d.hung.Load() {
 		return
 	}
-	time.AfterFunc(takes, func() {
+	time.AfterFunc(d.takes, func() {
 		before, out := d.writes.Load(), d.Begin()
-		out.Flushed(takes)
+		out.Flushed()
 		out.Send(1, peer.Urgent, nil)
 		out.End()
 		d.votes.Add(1)
@@ -127,8 +127,14 @@ func (d *disk) busy(milliseconds int) {
 }
 
 func TestVotesLeaveAsTheirFlushEndsAndCostNoWriteOfTheirOwn(t *testing.T) {
+	for _, takes := range []time.Duration{650 * time.Microsecond, 1950 * time.Microsecond, 2550 * time.Microsecond} {
+		t.Run(takes.String(), func(t *testing.T) { testVotesLeave(t, takes) })
+	}
+}
+
+func testVotesLeave(t *testing.T, takes time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
-		d := &disk{machine: newMachine(2 * time.Millisecond)}
+		d := &disk{machine: newMachine(2 * time.Millisecond), takes: takes}
 		d.busy(200)
 		if votes, left, writes := d.votes.Load(), d.leftAtEnd.Load(), d.writes.Load(); left < votes-5 || writes > 105 {
 			t.Errorf("in 100 gaps there were %d writes, and %d of %d votes left at once", writes, left, votes)
