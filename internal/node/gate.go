@@ -15,8 +15,8 @@ import (
 // A gate is the window and the line of one destination: the nodes of a group, the one among them that is asked first, and
 // whether the value is large. Calls that can be slow for different reasons thus never wait for each other.
 //
-// The window follows the delay of the links' echoes. An echo needs no disk, and the distance is taken off, so only a full processor,
-// a full link or a lost packet delays it. The window grows while the delay is under a quarter of queueTarget, as it must on slow disks or over long
+// The window follows the delay of the links' echoes. An echo needs no disk, and the distance is taken off, and so are the stalls of
+// lost packets (peer/stalls.go). What is left is the queue for processors and links. The window grows while the delay is under a quarter of queueTarget, as it must on slow disks or over long
 // links. Above queueTarget it shrinks, down to the calls that the gate has lately ended in a leastWork. So it does when another
 // node refuses its calls.
 //

@@ -113,17 +113,13 @@ func TestKnownIssueARefillFromDisksWithSlowReadsFallsBehind(t *testing.T) {
 	known.Issue(t, behind)
 }
 
-// One segment in a hundred is held up for 200 ms, on every link. No echo is then prompt, as if the processors were full.
+// A stall is known only once it has ended. So if a node's first lasts over a second on most of its links, the calls behind it get 429.
 func TestKnownIssueLinksThatAllStallPassForAnOverload(t *testing.T) {
 	var shed error
-	onWires(t, 5, 12, func(t *testing.T, w *wired) {
-		const rate, seconds = 3000, 4
-		for i := range w.cards {
-			w.cards[i].loss.Store(1)
-		}
-		if got := w.offer(rate, seconds*time.Second, w.all(), values(10))(); got.shed > 0 {
-			shed = fmt.Errorf("of %d calls, %v", rate*seconds, got)
-		}
-	})
-	known.Issue(t, shed)
+	var got *tally
+	onWires(t, 5, 12, func(t *testing.T, w *wired) { got = w.offerOnStallingLinks() })
+	if got.shed > 0 {
+		shed = fmt.Errorf("of %d calls, %v", stallingCalls, got)
+	}
+	known.Race(t, shed, known.AtMost("calls that were shed", got.shed, stallingCalls/10))
 }

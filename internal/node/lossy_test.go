@@ -70,6 +70,26 @@ func TestAHomeWithABadLinkDoesNotShrinkTheWindowsOfTheOthers(t *testing.T) {
 	}
 }
 
+const stallingCalls = 12_000
+
+// offerOnStallingLinks holds up one segment in a hundred for 200 ms or more, on every link. No echo is then prompt, as if the processors were full.
+func (w *wired) offerOnStallingLinks() *tally {
+	for i := range w.cards {
+		w.cards[i].loss.Store(1)
+	}
+	return w.offer(stallingCalls/4, 4*time.Second, w.all(), values(10))()
+}
+
+func TestLinksThatAllStallCostFewCallsTheirAnswer(t *testing.T) {
+	heavy.Skip(t)
+	t.Parallel()
+	onWires(t, 5, 12, func(t *testing.T, w *wired) {
+		if got := w.offerOnStallingLinks(); got.answered < stallingCalls*9/10 {
+			t.Error(got)
+		}
+	})
+}
+
 // No lossy node is passed over while the others' links count as filled.
 func TestLargeValuesFillOnlyALinkOnWhichTheyQueue(t *testing.T) {
 	for speed, want := range map[int64]bool{1000 * mbit: false, 20 * mbit: true} {

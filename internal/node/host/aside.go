@@ -149,6 +149,7 @@ func (h *host) watchCondition(ctx context.Context) {
 		told               health
 		toldAt, lookedAt   time.Time
 		cold, warmedUpOnce bool
+		spare              bool
 	)
 	for {
 		now := time.Now()
@@ -181,12 +182,15 @@ func (h *host) watchCondition(ctx context.Context) {
 		if !cold && h.flusher.idleFor() > slowLasts {
 			length = conditionInterval
 		}
+		h.node.Links.NoteLeisure(spare, length+nap)
 		due, usedBefore := time.Now().Add(length), h.node.cfg.Used()
 		if !sleep.For(ctx, length) {
 			return
 		}
 		used = (h.node.cfg.Used() - usedBefore) / time.Duration(h.node.Outbox.Cores)
-		if late = time.Since(due); length != nap {
+		late = time.Since(due)
+		spare = late < nap && float64(used) < fullFrom*float64(length+late)
+		if length != nap {
 			late = 0 // it has no work that could have waited
 		}
 	}

@@ -26,6 +26,7 @@ type fakeLinks struct {
 	queueing       time.Duration
 }
 
+func (f *fakeLinks) NoteLeisure(bool, time.Duration)                 {}
 func (f *fakeLinks) Up(id uint32) bool                               { return f.up(id) }
 func (f *fakeLinks) Process(uint32) uint64                           { return 1 }
 func (f *fakeLinks) BrokeWithin(id uint32, while time.Duration) bool { return f.brokeWithin(id, while) }

@@ -40,6 +40,9 @@ func Queues(l peer.Load) bool {
 // InUse takes in links that may have a queue. With less than a quarter of a window in flight, an echo need not be prompt.
 func InUse(l peer.Load) bool { return Full(l) || Queues(l) || l.Large >= 0.25 && l.Delay > QueueDelay }
 
+// mayBeFull reports whether a link holds enough to explain a delay.
+func mayBeFull(l peer.Load) bool { return l.Large >= 0.25 || l.Filled || l.Small >= 1 }
+
 // MajorityNeeds reports whether a group has a majority in reach, but none without a link that is in some state.
 func (m *Mesh) MajorityNeeds(seats []topology.Seat, state func(peer.Load) bool) bool {
 	reached, others := 0, 0
@@ -56,13 +59,17 @@ func (m *Mesh) MajorityNeeds(seats []topology.Seat, state func(peer.Load) bool) 
 // IsQueueing reports whether the echoes of most neighbours wait longer than they would for a core that has time to spare.
 func (m *Mesh) IsQueueing() bool { return m.Links.Queueing() > 10*time.Millisecond }
 
-// Delay returns how late the echoes of a node are, or 0 if it is this one or is down.
+// Delay returns how late a queue makes the echoes of a node. It is 0 if that is this node or is down, or if its link only stalls.
 func (m *Mesh) Delay(id uint32) time.Duration {
 	if id == m.ID || !m.Up(id) {
 		return 0
 	}
 	m.Links.Suspects(id, 0) // which asks for an echo, if one is overdue
-	return m.Links.Load(id).Delay
+	l := m.Links.Load(id)
+	if l.Stalls && !mayBeFull(l) {
+		return 0
+	}
+	return l.Delay
 }
 
 // MajorityDelay returns the delay of the slowest among the quickest majority of some nodes, or 0 if no majority is up.

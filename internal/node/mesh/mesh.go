@@ -58,6 +58,7 @@ type FailureDetector interface {
 	Up(node uint32) bool
 	Suspects(node uint32, cost time.Duration) bool
 	IsLossy(node uint32) bool
+	NoteLeisure(spare bool, next time.Duration)
 	BrokeWithin(node uint32, while time.Duration) bool
 	Process(node uint32) uint64
 	ReadsRuns(node uint32) bool

@@ -229,6 +229,8 @@ type Load struct {
 	Moving bool
 	// Filled is set if it has lately had as many large messages in flight as a slow link can take, and they made a queue.
 	Filled bool
+	// Stalls is set if it has lately fallen silent, as a link does that loses packets. Delay then need not be a queue.
+	Stalls bool
 }
 
 // Load returns the load of the link to a node.
@@ -243,6 +245,7 @@ func (n *Network) Load(node uint32) (load Load) {
 	w, now := &l.window, n.now()
 	load.Large = float64(w.large.flying+w.heldBytes) / float64(w.size(now))
 	load.Filled = w.filled != 0 && time.Duration(now-w.filled) < LossyFor
+	load.Stalls = l.stalls(now)
 	load.Small = float64(w.small.flying) / float64(max(w.lately(&w.small, now), leastSmall))
 	if load.Moving = w.large.carried+w.small.carried > 0; len(w.small.flights) > 0 { // every frame has a header, and so counts there
 		load.Delay = max(time.Duration(now-w.small.flights[0].sent)-w.distance, 0)
