@@ -175,6 +175,20 @@ func TestCallsForGroupsWithoutAMajorityDoNotHoldUpTheOthers(t *testing.T) {
 	})
 }
 
+// The calls that a node passes on to the other set fill its line for that set, and say nothing of its own.
+func TestCallsThatASoundNodeShedsForAnotherSetDoNotHoldUpItsOwn(t *testing.T) {
+	for _, rate := range []int{30, 3000} {
+		synctest.Test(t, func(t *testing.T) {
+			s := simulate(t, 10)
+			s.strict, s.sheds = true, true
+			s.set(down, 0, 2, 4)
+			calls := s.offer(rate, 4*time.Second, 3*time.Second)
+			calls.Wait()
+			atMost(t, "the longest wait in the sound set", calls.longest, 20*time.Millisecond)
+		})
+	}
+}
+
 // There the client cannot ask a replica first, so the calls fill its one window until some have been refused.
 func TestNorDoTheyForLongBehindALoadBalancer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -65,10 +65,13 @@ type attempt struct {
 	queued int    // its index in the link's queue plus one, or 0
 	ahead  int    // how many were in that queue when it joined
 	hedge  bool   // another attempt of the call was in flight when this one began
+	// relay is set if the node has no seat, and is asked because the slot's replicas have not answered. How it fares then shows the
+	// state of their group and not that of the node. So it takes no room from the node's own calls, and never makes the node a suspect.
+	relay bool
 
 	since     time.Time // when it was queued, and then when it was sent
 	id        uint64    // zero until it is sent
-	immediate bool      // an answer is due at once, unlike for a read that waits; so it can be late, and counts in the window
+	immediate bool      // an answer is due at once, unlike for a read that waits; so it can be late
 	late      bool
 	refused   bool
 	unheld    bool // it is a wait for which the node had no room, which says nothing against the node
@@ -77,6 +80,7 @@ type attempt struct {
 }
 
 func (a *attempt) withdrawn() bool { return a.call == nil }
+func (a *attempt) inWindow() bool  { return a.immediate && !a.relay }
 
 // A signal wakes the one goroutine that waits for it. It has room for one element.
 type signal chan struct{}
@@ -189,7 +193,7 @@ func (call *call) try(l *link, direct bool) {
 		a = new(attempt)
 	}
 	*a = attempt{call: call, link: l, direct: direct, rank: call.rank, hedge: call.inFlight() > 0, immediate: call.request.Wait == 0}
-	call.attempts = append(call.attempts, a)
+	a.relay, call.attempts = call.isRelayedBy(l), append(call.attempts, a)
 	l.enqueue(a)
 }
 

@@ -171,7 +171,7 @@ func (l *link) stalledFor() time.Duration {
 func (call *call) beatenBy(winner *attempt, now time.Time) (beaten []*link) {
 	for _, a := range call.attempts {
 		overtaken := !a.withdrawn() && a.immediate && now.Sub(a.since) > 2*now.Sub(winner.since)
-		if (a.refused && !a.unheld || overtaken) && (a.id == 0 || a.id > a.link.lastWon) {
+		if (a.refused && !a.unheld || overtaken) && !a.relay && (a.id == 0 || a.id > a.link.lastWon) {
 			beaten = append(beaten, a.link)
 		}
 	}

@@ -48,7 +48,7 @@ type link struct {
 
 	pending  map[uint64]*attempt // sent and not answered, withdrawn or not
 	lastID   uint64
-	inFlight int // how many of those are immediate
+	inFlight int // how many of those are in the window
 	queue    queue
 
 	window    int
@@ -113,7 +113,7 @@ func (l *link) noteWin(a *attempt, now time.Time) {
 // enqueue sends the attempt, or queues it until the window has room. A hedge is sent at once. Otherwise, in an
 // overload, no hedge would ever be answered in time to expose a frozen node.
 func (l *link) enqueue(a *attempt) {
-	if l.hasRoom() && l.queue.len() == 0 || l.connected() && (a.hedge && !l.shedsAll() || !a.immediate) {
+	if l.hasRoom() && l.queue.len() == 0 || l.connected() && (a.hedge && !l.shedsAll() || !a.inWindow()) {
 		l.send(a)
 		return
 	}
@@ -147,8 +147,10 @@ func (l *link) send(a *attempt) {
 	if a.call.sentAt.IsZero() {
 		a.call.sentAt = now
 	}
-	if a.immediate {
+	if a.inWindow() {
 		l.inFlight++
+	}
+	if a.immediate {
 		l.watched = append(l.watched, a)
 		l.watchFor(l.hedgeDelay)
 	}
@@ -196,7 +198,7 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 	}
 	delete(l.pending, a.id)
 	l.quickest = min(l.quickest, now.Sub(a.since))
-	if a.immediate {
+	if a.inWindow() {
 		l.inFlight--
 		l.adjustWindow(reply.Outcome, now)
 	}
@@ -215,7 +217,7 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 		call.fail(a, because(errRefused, errors.New(reply.Value)))
 	case reply.Outcome != stream.Overloaded:
 		call.answer(a, reply, now)
-	case a.immediate:
+	case a.inWindow():
 		// The node shed the call. Unless another has it, it goes back to its old place in this link's queue, since any other replica
 		// would need an extra round of Paxos.
 		call.sent, call.cause = true, ErrOverloaded

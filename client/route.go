@@ -120,6 +120,16 @@ func (call *call) isKnownToFail() bool {
 		})
 }
 
+// isRelayedBy reports whether a node holds no seat in the call's group, and one that does has had the call.
+func (call *call) isRelayedBy(l *link) bool {
+	if len(call.attempts) == 0 || call.routedBy == nil {
+		return false
+	}
+	holders := call.routedBy.holders[call.route.Group]
+	return !slices.Contains(holders, l) && !slices.Contains(call.formers(), l) &&
+		slices.ContainsFunc(call.attempts, func(a *attempt) bool { return a.id != 0 && slices.Contains(holders, a.link) })
+}
+
 // awaitsSoundReplica reports whether a replica that responds is at work on calls, and no replica has refused this one. A node without a seat
 // could then only pass the call on to the same group, and hold it for as long.
 func (call *call) awaitsSoundReplica(replicas []*link) bool {

@@ -28,6 +28,8 @@ type simulation struct {
 	slots int
 	// strict nodes refuse the calls of a group whose majority is down, which takes long where they hold no seat.
 	strict bool
+	// sheds has them shed those calls instead, as a node does whose line for the group stands.
+	sheds bool
 }
 
 // behaviour is how a simulated node treats its client.
@@ -286,6 +288,10 @@ func (s *simulation) serve(n *simulatedNode, call stream.Call) (stream.Reply, ti
 	case s.strict && call.Slot != stream.Ping.Slot && s.doomed(call.Slot):
 		n.doomed++
 		if reply.Outcome = stream.Unavailable; !slices.Contains(s.holders(call.Slot), n) {
+			if s.sheds {
+				reply.Outcome = stream.Overloaded
+				return reply, 850 * time.Millisecond
+			}
 			return reply, 1500 * time.Millisecond
 		}
 	case call.Kind == stream.Probe:
