@@ -485,3 +485,8 @@ The count is of machines and not of one group's holders, so with more than five 
 - The audit logged a node as stopped 50 ms after SIGTERM, though a node serves for some seconds more if its readiness is watched. In a trial the judge took 446 right answers of that node for a minority's. The fault now lasts until the node has exited, as in `audit/machine.sh`.
 
 These changes have had no second reader.
+
+## The known issue of links that all stall
+
+`TestKnownIssueLinksThatAllStallPassForAnOverload` showed in every run, and [now shows in about one of twenty](links-that-stall.md). Its scene and its demand that no call be shed are unchanged.
+It has become a race with a ceiling, a tenth of the calls. `TestLinksThatAllStallCostFewCallsTheirAnswer` is new, and demands in the same scene that nine calls in ten are decided.
