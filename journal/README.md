@@ -148,6 +148,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [The audit of 0.4.0](audit-of-0.4.0.md) | No wrong answer or loss at the peak, or in four upgrades from 0.3.0 under faults; a node that wakes from a freeze is still late | none recorded |
 | [Splitting the node and the store](splitting-node-and-store.md) | Five packages and four, with no import upwards | Four packages would do for the node. |
 | [Making it readable](making-it-readable.md) | Split by role, and later gathered by concern: from 97 packages to 60. It did not get smaller | Small files and packages are easy to read. |
+| [What can be deleted, and Pebble outside the server](what-can-be-deleted.md) | The server's packages build in half the time, and the source is no shorter | A source that grew by a sixth has much to delete. |
 | [Tests that can be believed](believable-tests.md) | 14 of 24 deliberate bugs had passed the tests; starving and repeating them found a panic in the store, and a dial that lost a page | Coverage will show what is untested. |
 | [A faster gate](faster-ci.md) | Planted bugs are hunted in their rungs, for a tenth of the cost; jobs run in lanes; proofs are reused by the hash of their inputs | The simulator's builds are its cost. |
 | [One way to start a test's nodes](one-launcher.md) | Go's tests share one launcher, and the audit keeps its own | It will save 2,900 lines. |

@@ -490,3 +490,11 @@ These changes have had no second reader.
 
 `TestKnownIssueLinksThatAllStallPassForAnOverload` showed in every run, and [now shows in about one of twenty](links-that-stall.md). Its scene and its demand that no call be shed are unchanged.
 It has become a race with a ceiling, a tenth of the calls. `TestLinksThatAllStallCostFewCallsTheirAnswer` is new, and demands in the same scene that nine calls in ten are decided.
+
+## Sources of release 0.2.0
+
+A catch-up [no longer counts their pages](what-can-be-deleted.md#nodes-of-release-020), so five tests of `internal/core/replica` changed.
+The one in which a catch-up ends beside two such sources now requires that it does not end, and that it ends once they are upgraded.
+The one in which a move ends beside them is gone. So is a copy of the story `an_old_page_of_an_empty_disk_does_not_count` with such a source.
+The tests of a late page and of a second loss now use today's sources, with the same stories and checks.
+Fake pages in `internal/node` now state that their pull had no doubts, which the deleted code had assumed for them. The fake peer in `upkeep_test.go` now gives stamps.
