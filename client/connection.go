@@ -245,6 +245,7 @@ func (l *link) received(conn stream.Caller, replies []stream.Reply, err error) b
 		return false
 	}
 	l.drain(now)
+	l.stopWatching()
 	l.refreshMap(replies[0].MapVersion, now)
 	return true
 }

@@ -38,7 +38,8 @@ type health struct {
 	hedgeDelay time.Duration // the same, but bounded
 
 	watched  []*attempt // the immediate attempts that were sent, in order; some may be withdrawn
-	watching bool       // a timer will look at them
+	watching bool       // the watcher will look at them
+	watcher  *time.Timer
 
 	aside       bool // the node has asked to be passed over, and stays a suspect until it says otherwise
 	suspect     bool
@@ -100,9 +101,20 @@ func (l *link) updateDelay() {
 }
 
 func (l *link) watchFor(delay time.Duration) {
-	if !l.watching {
-		l.watching = true
-		l.client.after(delay, l.hedgeOldest)
+	if l.watching {
+		return
+	}
+	if l.watching = true; l.watcher == nil {
+		l.watcher = l.client.after(delay, l.hedgeOldest)
+	} else {
+		l.watcher.Reset(delay)
+	}
+}
+
+// stopWatching stops the timer once no attempt can become late. Otherwise each call on a quiet link would wake the program once more.
+func (l *link) stopWatching() {
+	if l.watching && l.inFlight == 0 && l.queue.len() == 0 && l.watcher.Stop() {
+		l.hedgeOldest()
 	}
 }
 
