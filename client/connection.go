@@ -212,7 +212,8 @@ func (l *link) dialled(conn stream.Caller, err error) bool {
 	}
 	l.denials, l.hastyDials = denials{}, 0
 	l.fault, l.probedAt, l.wantedAt = nil, time.Time{}, time.Now()
-	l.keepAlive(conn)
+	c.tend(l)
+	l.keepAlive()
 	l.drain(time.Now())
 	return true
 }
@@ -290,11 +291,30 @@ func (l *link) needsPing(now time.Time) bool {
 		now.Sub(l.pingedAt) >= quietPingInterval
 }
 
-// keepAlive runs in every pingInterval for as long as conn is the link's stream.
-func (l *link) keepAlive(conn stream.Caller) {
-	if conn != l.conn {
-		return
+// tend has keepAlive called in every pingInterval for as long as the link has a stream. All links share one timer, since
+// a client of fifty nodes would otherwise wake more often for them than for its calls.
+func (c *lane) tend(l *link) {
+	if len(c.tended) == 0 {
+		c.after(pingInterval, c.tendAll)
 	}
+	if !slices.Contains(c.tended, l) {
+		c.tended = append(c.tended, l)
+	}
+}
+
+func (c *lane) tendAll() {
+	for _, l := range c.tended {
+		if l.conn != nil {
+			l.keepAlive()
+		}
+	}
+	if c.tended = slices.DeleteFunc(c.tended, func(l *link) bool { return l.conn == nil }); len(c.tended) > 0 {
+		c.after(pingInterval, c.tendAll)
+	}
+}
+
+// keepAlive pings the link's stream if that is due, or gives it up.
+func (l *link) keepAlive() {
 	now, inUse := time.Now(), l.wanted || len(l.pending) > 0
 	l.newCalls, l.newCallsBefore = 0, l.newCalls
 	if l.wanted {
@@ -306,13 +326,10 @@ func (l *link) keepAlive(conn stream.Caller) {
 		l.markSuspect(l.noteFault(errSilent))
 	case !l.refusingSince.IsZero() && now.Sub(l.refusingSince) >= refusalTimeout && l.mayBeBalancer():
 		l.drop(errRefused)
-		return
 	case !l.failing() && l.client.hasTooManyStreams():
 		l.drop(errSurplus)
-		return
 	case now.Sub(l.wantedAt) >= idleTimeout && l.queue.len() == 0 && (l.silent || !inUse):
 		l.replace(nil)
-		return
 	case (inUse && l.needsPing(now) || l.mayBeBalancer()) && !l.pinging: // behind a balancer, the next call may have no other stream to go to
 		l.pinging, l.pingedAt, l.heardAt = true, now, now
 		l.request(stream.Ping, func(reply stream.Reply, took time.Duration) {
@@ -322,5 +339,4 @@ func (l *link) keepAlive(conn stream.Caller) {
 			l.resize(reply, took)
 		})
 	}
-	l.client.after(pingInterval, func() { l.keepAlive(conn) })
 }

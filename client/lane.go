@@ -19,6 +19,7 @@ type lane struct {
 
 	links          map[string]*link // by address
 	endpoints      []*link
+	tended         []*link      // see tend
 	connections    int          // links that are open or opening
 	opened         atomic.Int64 // streams, so far
 	layout         *layout      // nil until the client has a map
