@@ -2,12 +2,12 @@
 
 **The problem.** Five pieces of code started node processes: `internal/lab/local`, `test/claims`, `test/upgrade`, `audit/cluster.py` and a library in `test/open`. A review guessed that one launcher and one format of scenes would save 2,900 lines.
 
-**It saved about 330.** A search for copied code in the harnesses' Go (`dupl`, from 70 tokens) found none.
+**It saved about 300.** A search for copied code in the harnesses' Go (`dupl`, from 70 tokens) found none.
 
 | what | now | lines |
 |---|---|--:|
-| `test/open` had a runner, two libraries and eight scripts. Nothing used one library, and each script only named a scene of the audit. | Deleted. The job `known-scenes` gives the eight names to `audit/run`, three at a time as before. A wrong answer in one now fails the job, where it had counted as inconclusive. | 307 to 19 |
-| `test/claims` and `test/upgrade` started, signalled and awaited their own processes, and `test/claims` found its own ports. | They use `local.Node` and `local.Reserve`, so their nodes cannot outlive a killed test. They still write their own command lines, which are what they test. | about 40 fewer |
+| `test/open` had a runner, two libraries and eight scripts. Nothing used one library, and each script only named a scene of the audit. | Deleted. The job `known-scenes` gives the eight names to `audit/run`, three at a time as before. A wrong answer in one now fails the job, where it had counted as inconclusive. | 313 to 24 |
+| `test/claims` and `test/upgrade` started, signalled and awaited their own processes, and `test/claims` found its own ports. | They use `local.Node` and `local.Reserve`, so their nodes cannot outlive a killed test. They still write their own command lines, which are what they test. | 8 fewer |
 
 ## What stays
 
