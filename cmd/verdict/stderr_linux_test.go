@@ -9,11 +9,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
 
 func TestNoCommandWaitsForABlockedStandardError(t *testing.T) {
+	heavy.Skip(t)
 	c := localtest.Start(t, local.Config{Nodes: 3, Groups: 1})
 	unread, full, err := os.Pipe()
 	if err != nil {

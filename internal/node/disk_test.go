@@ -24,6 +24,7 @@ func (c *cluster) beforeEachCall(i int, fault func(errorfs.Op) error) {
 }
 
 func TestANodeStopsThoughItsDiskHangs(t *testing.T) {
+	heavy.Skip(t)
 	c := newCluster(t, 3, 2)
 	var hung atomic.Bool
 	reached, mended := make(chan struct{}), make(chan struct{})

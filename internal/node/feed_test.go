@@ -226,6 +226,7 @@ func TestAFeedWaitsForAMajorityAndHasWhatSurvivesOnlyAsVotes(t *testing.T) {
 }
 
 func TestVotesThatNobodyAsksForAreFinished(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 3, 1)
 	c.stop(c.all()...)
 	c.plant(0, map[string]paxos.Record{"chosen": voteFor("chosen"), "abandoned": voteFor("abandoned")})

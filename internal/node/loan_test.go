@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
 func TestAFullNodeDoesNotSpendItsLoanOnWhatItMissed(t *testing.T) {
+	heavy.Skip(t)
 	const missed = 8
 	c, full := newCluster(t, 3, 1), new(atomic.Bool)
 	c.members[0].fs = atItsReserve{c.members[0].fs, full}

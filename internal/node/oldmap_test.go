@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 // replace has a new node take the place of a node, which is then stopped. The new node keeps the file with which it joined.
@@ -32,6 +33,7 @@ func loseAllButANewNode(t *testing.T) *cluster {
 
 // The founding file is new enough, and the machines have no counters.
 func TestEmptyDisksDoNotFoundAClusterBesideAMemberThatTheirFileLacks(t *testing.T) {
+	heavy.Skip(t)
 	c := loseAllButANewNode(t)
 	c.wipe(2)
 	c.reboot(0, 1, 2)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/feed"
 )
@@ -39,6 +40,7 @@ func (c *cluster) putBackBeyondItsWitnesses() (stopped int) {
 }
 
 func TestAListingCountsNoDiskThatIsCutOffFromItsWitnesses(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 6, 1)
 	stopped := c.putBackBeyondItsWitnesses()
 	list := func() error {
@@ -56,6 +58,7 @@ func TestAListingCountsNoDiskThatIsCutOffFromItsWitnesses(t *testing.T) {
 }
 
 func TestAFeedCountsNoDiskThatIsCutOffFromItsWitnesses(t *testing.T) {
+	heavy.Skip(t)
 	c := startCluster(t, 6, 1)
 	w := c.watch(c.outsider(), feed.Query{Prefix: "s"}).knowsEveryNode()
 	w.stop()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/history"
 )
 
@@ -23,6 +24,7 @@ func (c *cluster) addSpare(full func() bool) {
 
 // A spare shares no group, so no neighbour misses it.
 func TestADeadSpareDoesNotCountAsFree(t *testing.T) {
+	heavy.Skip(t)
 	c := startHealing(t, 3)
 	c.addSpare(func() bool { return false })
 	c.gauge("verdict_spares_free", 1, 0)

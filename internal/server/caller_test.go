@@ -22,6 +22,7 @@ import (
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/server"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -51,6 +52,7 @@ func (l *locked) strangers() map[string]access.Client {
 }
 
 func TestEveryRouteTurnsAwayEveryKindOfStranger(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	l := layOutLocked(t)
 	strangers, root := l.strangers(), l.token("root", almighty, tomorrow)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
 func (m *member) list(query string) (page client.ListPage) {
@@ -144,6 +145,7 @@ func TestAListingIsCompleteAtAnyPageSizeFromAnyNodeOrFails(t *testing.T) {
 }
 
 func TestARateLimitHoldsOnEveryWayInAndForNobodyElse(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	l := layOutLocked(t)
 	a, everything := l.members[0], []string{""}

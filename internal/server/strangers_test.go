@@ -24,6 +24,7 @@ import (
 
 	verdictv1 "github.com/verdict-project/verdict/api/verdict/v1"
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -153,6 +154,7 @@ var lastingRequests = []string{
 }
 
 func TestARequestEndsWithItsConnectionThoughInputFollowsIt(t *testing.T) {
+	heavy.Skip(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux tells that the other end has closed")
 	}

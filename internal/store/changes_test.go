@@ -99,6 +99,7 @@ func TestAChangeLogThatIsLostOrRottenCostsOnlyAScan(t *testing.T) {
 }
 
 func TestACopyThatTakesLongerThanTheLogLastsEnds(t *testing.T) {
+	heavy.Skip(t)
 	source, n := newNode(t), newNode(t)
 	held, sent := 10000, 0
 	source.decide(0, held)

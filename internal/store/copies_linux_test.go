@@ -222,6 +222,7 @@ func TestAStoreThatWasMovedAndThenRanWithoutSealsIsNoCopy(t *testing.T) {
 
 // Each start has a new rollback counter, as after a reboot.
 func TestAnOriginalIsBehindOnceItsCopyHasVotedInAnotherDirectory(t *testing.T) {
+	heavy.Skip(t)
 	m := newMachine(t, t.TempDir())
 	m.opts.StateDirs = []string{t.TempDir()}
 	openIn := func(dir string) *node {

@@ -153,6 +153,7 @@ func TestADamagedStoreNeverPassesForCurrentWithRecordsMissing(t *testing.T) {
 }
 
 func TestAManifestThatLosesTablesIsNoticedWithoutACounter(t *testing.T) {
+	heavy.Skip(t)
 	aged := agedNode(t)
 	// A log that waits to be overwritten would make up for the table that it became.
 	for _, log := range aged.logs() {

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/wal"
@@ -32,6 +33,7 @@ func onHoles(t *testing.T, test func(*machine)) {
 }
 
 func TestLogsThatAreRestoredWithoutATruncationAreACopy(t *testing.T) {
+	heavy.Skip(t)
 	for _, script := range []string{ddLogs("a.log"), ddLogs("b.log"), ddLogs("*.log") + "; chown -R $(id -u) live; sync -f live"} {
 		onHoles(t, func(m *machine) {
 			m.losePowerAfterABackup()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
@@ -316,6 +317,7 @@ func TestADiskDoesNotComeToVoteUnlessTheLastingCounterSaysSo(t *testing.T) {
 }
 
 func TestARunningStoreFailsOnceItsLastingCounterCannotBeKept(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	n := lastingNode(t)
 	n.blockState()
@@ -328,6 +330,7 @@ func TestARunningStoreFailsOnceItsLastingCounterCannotBeKept(t *testing.T) {
 }
 
 func TestCountersThatAreDeletedUnderARunningStoreComeBack(t *testing.T) {
+	heavy.Skip(t)
 	t.Parallel()
 	n := lastingNode(t)
 	old := n.backup()

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
@@ -125,6 +126,7 @@ func TestOnceTheLogsHaveGrownACommitIsOneWriteAndOneSync(t *testing.T) {
 }
 
 func TestACommitThatIsLargerThanACheckpointSurvivesACrash(t *testing.T) {
+	heavy.Skip(t)
 	n := newNode(t)
 	n.join(0)
 	entries := make([]replica.Entry, 300)

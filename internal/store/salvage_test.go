@@ -16,6 +16,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/vfs"
 )
@@ -54,6 +55,7 @@ func noise(size int) string {
 }
 
 func TestDamageCostsASalvageOnlyTheBlocksThatItTouches(t *testing.T) {
+	heavy.Skip(t)
 	for name, c := range map[string]struct {
 		count, perBlock int
 		value           func(i int) string

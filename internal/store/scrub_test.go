@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
@@ -29,6 +30,7 @@ func (n *node) voteBulky(group uint32, slots int) {
 }
 
 func TestAScrubGoesOnWhereItWasAfterEachRestart(t *testing.T) {
+	heavy.Skip(t)
 	synctest.Test(t, func(t *testing.T) {
 		const groups = 20
 		n := newNode(t)
@@ -62,6 +64,7 @@ func TestAScrubThatHasEndedIsFollowedByAWholeOne(t *testing.T) {
 }
 
 func TestAScrubOfAStoreThatIsLargeForItsPaceEndsInTwoDays(t *testing.T) {
+	heavy.Skip(t)
 	synctest.Test(t, func(t *testing.T) {
 		n := newNode(t)
 		n.voteBulky(0, 2000)

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/vfs"
 )
@@ -28,6 +29,7 @@ func (m *machine) shAndAwaitCommit(script string) {
 }
 
 func TestLogsThatAreTouchedUnderARunningStoreAreNoCopy(t *testing.T) {
+	heavy.Skip(t)
 	m := newMachine(t, t.TempDir())
 	m.shAndAwaitCommit("chmod u+w live/data/*/a.log")
 	must(t, m.CloseAsIfKilled())

@@ -1,4 +1,4 @@
-// Package heavy keeps the tests that take about a second of processor, or more, out of a plain "go test ./...".
+// Package heavy keeps the tests that take about a second of processor, or wait long, out of a plain "go test ./...".
 //
 // The tag "heavy" adds them, and so do "long" and "known". They take several times as long as the rest, so the tag is off
 // for the sake of small machines. Turn it on for the packages that you change. CI does for
