@@ -249,6 +249,8 @@ type pulse struct {
 	partial bool    // part of a later frame has come, and they have not been told
 
 	heardUpTo instant // all that they sent before this, by our clock, has arrived
+
+	silentFrom, silentUntil instant // the latest silence, by their clock: see stalls.go
 }
 
 func (p *pulse) send(now instant, ask bool) stamps {

@@ -7,7 +7,7 @@ import (
 
 // A late echo may mean a queue, which fewer calls would shorten, or a stall, which they would not: TCP is repeating a packet, and all
 // behind it waits. The sender cannot tell which. The receiver can, since a stall is a silence: the stamps show that the other
-// node went on sending, and nothing came. A node that is frozen or behind stamps its frames when they leave, and so causes none.
+// node went on sending, and nothing came. A node that is frozen or behind stamps its frames when they leave, and so shows none.
 //
 // Two other things look like that. The receiver may have been too busy to read, so a silence counts only if it had time to spare.
 // A slow link is silent while a large frame crosses it, so only a small frame counts. A link can also be both lossy and full, so one that
@@ -43,9 +43,20 @@ func (n *Network) NoteLeisure(spare bool, next time.Duration) {
 	n.leisure.nextBy.Store(int64(now + instant(next)))
 }
 
-// endsSilence reports whether a frame has taken much longer on its way than the one before, and its size does not explain that.
-func (p *pulse) endsSilence(s stamps, size int, now instant) bool {
-	return size <= smallFrame && s.asks() && p.theirs != 0 && time.Duration((now-p.arrived)-(s.Sent-p.theirs)) > leastSilence
+// showsSilence reports whether a frame was sent in the middle of a silence. It must be called before receive.
+//
+// A silence ends with a frame that has taken much longer on its way than the one before, though its size does not explain that. But a machine that
+// pauses holds up its last frames too. So it takes a further one to show that the other node went on sending.
+func (p *pulse) showsSilence(s stamps, size int, now instant) bool {
+	if !s.asks() || p.theirs == 0 {
+		return false
+	}
+	const margin = instant(leastSilence / 6)
+	within := p.silentFrom+margin < s.Sent && s.Sent < p.silentUntil-margin
+	if longer := (now - p.arrived) - (s.Sent - p.theirs); size <= smallFrame && time.Duration(longer) > leastSilence {
+		p.silentFrom, p.silentUntil = s.Sent, s.Sent+longer
+	}
+	return within
 }
 
 // stalls reports whether the link has lately fallen silent, while this node had time to read it.

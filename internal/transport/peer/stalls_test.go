@@ -6,21 +6,29 @@ import (
 	"time"
 )
 
-func TestOnlyASmallFrameThatWasHeldUpOnItsWayEndsASilence(t *testing.T) {
-	const ms = instant(time.Millisecond)
+func TestOnlySmallFramesThatWereHeldUpOnTheirWayShowASilence(t *testing.T) {
+	type sending struct{ sent, arrives instant } // in milliseconds
 	for name, c := range map[string]struct {
-		sentAfter, arrivesAfter instant
-		size                    int
-		want                    bool
+		frames []sending
+		size   int
+		want   bool
 	}{
-		"a lost packet":                {ms, 200 * ms, 200, true},
-		"a turn on a full link":        {ms, 90 * ms, 200, false},
-		"a large frame on a slow link": {ms, 400 * ms, frameTarget, false},
-		"a frozen sender":              {900 * ms, 900 * ms, 200, false},
+		"a lost packet":               {[]sending{{1, 201}, {20, 201}, {100, 201}}, 200, true},
+		"a turn on a full link":       {[]sending{{1, 90}, {60, 90}}, 200, false},
+		"large frames on a slow link": {[]sending{{1, 400}, {100, 800}}, frameTarget, false},
+		"a frozen sender":             {[]sending{{900, 900}, {1000, 1000}}, 200, false},
+		"one that froze as it sent":   {[]sending{{1, 900}, {3, 900}, {899, 900}, {1000, 1000}}, 200, false},
 	} {
+		const ms, apart = instant(time.Millisecond), instant(time.Minute) // the two clocks
 		var p pulse
-		p.receive(stamps{Sent: ms}, 700*ms)
-		if got := p.endsSilence(stamps{Sent: ms + c.sentAfter}, c.size, 700*ms+c.arrivesAfter); got != c.want {
+		p.receive(stamps{Sent: 1}, apart)
+		got := false
+		for _, f := range c.frames {
+			s, now := stamps{Sent: f.sent * ms}, apart+f.arrives*ms
+			got = p.showsSilence(s, c.size, now) || got
+			p.receive(s, now)
+		}
+		if got != c.want {
 			t.Errorf("after %s: %t", name, got)
 		}
 	}
