@@ -488,8 +488,8 @@ These changes have had no second reader.
 
 ## The known issue of links that all stall
 
-`TestKnownIssueLinksThatAllStallPassForAnOverload` showed in every run, and [now shows in about one of twenty](links-that-stall.md). Its scene and its demand that no call be shed are unchanged.
-It has become a race with a ceiling, a tenth of the calls. `TestLinksThatAllStallCostFewCallsTheirAnswer` is new, and demands in the same scene that nine calls in ten are decided.
+`TestKnownIssueLinksThatAllStallPassForAnOverload` showed in every run, and [now shows in about one of ten](links-that-stall.md). Its scene and its demand that no call be shed are unchanged.
+It has become a race with a ceiling, a tenth of the calls. `TestLinksThatAllStallCostFewCallsTheirAnswer` is new, and demands in the same scene that 95% of the calls of three runs are decided.
 
 ## Sources of release 0.2.0
 

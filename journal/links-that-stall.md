@@ -24,6 +24,8 @@ A packet on loopback holds 64 KiB. With 1,500 bytes, joining frames saves packet
 
 - **The receiver recognises a stall.** The stamps show that the other node went on sending, and nothing came for 150 ms. Only the receiver's own state can fake that, so it needs no notices from other nodes.
   It asks only whether it had time to spare itself, which its naps show.
+- **A second frame must have been sent in the middle of the silence.** A machine that pauses holds up its last frames too, and the windows would otherwise open just as a frozen majority wakes.
+  We found that by reading, after the tables here were measured.
 - **The frame that ends the silence must be small.** That is probably what the earlier cure lacked. A slow link is silent while a large frame crosses it, and a burst of small calls makes large frames.
 - **The delay of a link that stalls is left out, unless it holds enough bytes to explain it.** So a mistake cannot open the windows without bound.
 - **Such a link sends few packets.** Each packet may be the next to be lost, and one behind a lost packet gains nothing by leaving early.
@@ -56,6 +58,6 @@ The test in which small values fill a slow link failed in many runs without the 
 ## What is left
 
 - A stall is known only once it has ended. If a node's first lasts over a second on most of its links, it looks like a freeze, and the calls behind it get 429.
-  That hit 7 runs of 120, and at most 46 calls in each.
+  That hit 12 runs of 120, and at most 186 calls in each. Before a second frame was needed it hit 7, and at most 46. The worst run answered 11,316.
 - A node whose own work fills three quarters of its cores takes every delay for a queue, as before.
 - After a single stall, that link adds up to 20 ms to a message for a second.

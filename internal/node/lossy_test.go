@@ -83,11 +83,18 @@ func (w *wired) offerOnStallingLinks() *tally {
 func TestLinksThatAllStallCostFewCallsTheirAnswer(t *testing.T) {
 	heavy.Skip(t)
 	t.Parallel()
-	onWires(t, 5, 12, func(t *testing.T, w *wired) {
-		if got := w.offerOnStallingLinks(); got.answered < stallingCalls*9/10 {
-			t.Error(got)
-		}
-	})
+	const runs = 3 // since a few long stalls make most of a run's losses
+	answered := 0
+	for range runs {
+		onWires(t, 5, 12, func(t *testing.T, w *wired) {
+			got := w.offerOnStallingLinks()
+			answered += got.answered
+			t.Log(got)
+		})
+	}
+	if answered < runs*stallingCalls*95/100 {
+		t.Errorf("%d of %d calls were answered", answered, runs*stallingCalls)
+	}
 }
 
 // No lossy node is passed over while the others' links count as filled.

@@ -72,8 +72,8 @@ func (l *link) holdsBack(now instant) bool {
 		return false
 	}
 	due := l.conn.pulse.asked + instant(stallingGap)
-	if now < due && l.heldUntil <= now {
-		l.heldUntil = due
+	if now < due && !l.holding {
+		l.holding = true
 		time.AfterFunc(time.Duration(due-now), l.release)
 	}
 	return now < due
@@ -82,7 +82,7 @@ func (l *link) holdsBack(now instant) bool {
 func (l *link) release() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.due {
+	if l.holding = false; l.due {
 		l.write()
 	}
 }
