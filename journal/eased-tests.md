@@ -491,6 +491,8 @@ These changes have had no second reader.
 `TestKnownIssueLinksThatAllStallPassForAnOverload` showed in every run, and [now shows in about one of ten](links-that-stall.md). Its scene and its demand that no call be shed are unchanged.
 It has become a race with a ceiling, a tenth of the calls. `TestLinksThatAllStallCostFewCallsTheirAnswer` is new, and demands in the same scene that 95% of the calls of three runs are decided.
 
+`TestKnownIssueLossyNodesAreNotPassedOverWhileLargeValuesFillSlowLinks` has become a race too, with its scene and its demand unchanged. Links that stall now send fewer packets, and so it failed to show in about one run of thirty.
+
 ## Sources of release 0.2.0
 
 A catch-up [no longer counts their pages](what-can-be-deleted.md#nodes-of-release-020), so five tests of `internal/core/replica` changed.

@@ -102,7 +102,8 @@ func TestKnownIssueARestartBesideSlowDisksCostsAnAnswer(t *testing.T) {
 func TestKnownIssueLossyNodesAreNotPassedOverWhileLargeValuesFillSlowLinks(t *testing.T) {
 	onWires(t, 5, 7, func(t *testing.T, w *wired) {
 		w.limit(30 * mbit)
-		known.Issue(t, w.raceALossyMinority(8, 10))
+		missed, err := w.raceALossyMinority(8, 10)
+		known.Race(t, err, known.AtMost("calls without a decision, of a period's 400", missed, 200))
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 
 // raceALossyMinority has callers at the lossy nodes race for the same slots as the others, who also propose so many of the
 // largest values a second. A link may pass for sound for a moment. It is an error if that was so for most of the time, or cost an answer.
-func (w *wired) raceALossyMinority(size, largePerSecond int) error {
+func (w *wired) raceALossyMinority(size, largePerSecond int) (missed int, _ error) {
 	majority := paxos.Majority(len(w.members))
 	sound, lossy := w.all()[:majority], w.all()[majority:]
 	for _, i := range lossy {
@@ -27,15 +27,15 @@ func (w *wired) raceALossyMinority(size, largePerSecond int) error {
 		proposal := values(size)
 		defer w.offer(200, 2*time.Second, lossy, func(i int) node.Request { req := proposal(i); req.Direct = true; return req })()
 		if got := w.offer(200, 2*time.Second, sound, proposal)(); got.shed+got.failed > 0 {
-			return fmt.Errorf("of the majority's calls, %v", got)
+			return got.shed + got.failed, fmt.Errorf("of the majority's calls, %v", got)
 		} else if got.slow > 0 {
 			heldUp++
 		}
 	}
 	if heldUp > periods/2 {
-		return fmt.Errorf("in %d of %d periods, calls waited for a stalled link", heldUp, periods)
+		return 0, fmt.Errorf("in %d of %d periods, calls waited for a stalled link", heldUp, periods)
 	}
-	return nil
+	return 0, nil
 }
 
 func TestALossyMinorityCostsTheMajorityNoAnswer(t *testing.T) {
@@ -44,7 +44,7 @@ func TestALossyMinorityCostsTheMajorityNoAnswer(t *testing.T) {
 		t.Run(fmt.Sprintf("%d nodes, %d bytes", c.nodes, c.size), func(t *testing.T) {
 			t.Parallel()
 			onWires(t, c.nodes, 7, func(t *testing.T, w *wired) {
-				if err := w.raceALossyMinority(c.size, 0); err != nil {
+				if _, err := w.raceALossyMinority(c.size, 0); err != nil {
 					t.Error(err)
 				}
 			})
