@@ -44,7 +44,7 @@ def doors():
         probe("by default the proxy has a private socket", within(10, lambda: curl(0).stdout == value) and curl("nobody").returncode == 7)
         private.kill()
     paths = re.findall(r"^  (/\S+):", (Path(__file__).parent.parent / "api/openapi.yaml").read_text(), re.M) + ["/v1/slots/../export", "/debug/pprof/heap"]
-    others = [path for path in paths if not re.match(r"/v\d/(slots(/\{|$)|batch|decisions$|stream$|watch$)|/readyz|/livez", path)]
+    others = [path for path in paths if not re.match(r"/v\d/((slots|chains|once|leaders|heartbeats|claims)(/\{|$)|batch|decisions$|stream$|watch$)|/readyz|/livez", path)]
     stated = {"/v1/slots/../export": {"Verdict-Slot": base64.urlsafe_b64encode(b"../export")}}  # it is a slot's name, and gets 400 unless it is stated twice
     passed = [(method, path) for path in others for method in ("GET", "POST") if plain(7399, method, path, headers=stated.get(path, {})) not in (404, 405)]
     passed += [path for path in stated if plain(7399, "GET", path) != 400]

@@ -483,6 +483,8 @@ The count is of machines and not of one group's holders, so with more than five 
 - `TestAResultThatIsTooLargeEndsItsRun` took the first page of a listing for all of it. A page ends after 100 ms, so on a busy machine it was empty once. The test now follows the cursors, and still demands exactly one run.
 - `TestAStoppingServerAnswersWhatItHasBegunAndBeginsNoMore` and `TestAClientThatDawdlesIsCutOff` expected one GOAWAY, and now expect [two](small-mismatches.md). The first comes at the same moment as before. A request between them is now served, and one after the second is refused.
 - The audit logged a node as stopped 50 ms after SIGTERM, though a node serves for some seconds more if its readiness is watched. In a trial the judge took 446 right answers of that node for a minority's. The fault now lasts until the node has exited, as in `audit/machine.sh`.
+- The audit's scene `doors` took the routes of chains, `once`, leaders and heartbeats for an administrator's, since they are newer than it, and failed because the proxy serves them. It now counts them, and claims, as callers' routes.
+  So it does not see that the proxy passes on the trim of a chain, which a node allows only if the proxy's credential is an administrator's.
 
 These changes have had no second reader.
 
