@@ -86,7 +86,8 @@ async def main(sdks):
     for promise, wrong in {
         "once: all callers get the same result for ever": [(job, told[job]) for job in ended if len(told[job]) > 1] + odd,
         "once: without a takeover the action runs at most once, unless it declares that nothing happened":
-            [job for job in runs if job % 3 == 0 and (runs[job] != list(range(1, len(runs[job]) + 1)) or set(runs[job][:-1]) - released[job])],
+            # A number is skipped if its caller's time ran out before the action began.
+            [(job, fences, released[job]) for job, fences in runs.items() if job % 3 == 0 and (fences != sorted(set(fences)) or set(fences[:-1]) - released[job])],
         "once: a failure is recorded only if the action declares one":
             [(job, told[job]) for job in ended for failed, _, fence in told[job] if declared.get((job, fence)) != (b"fail" if failed else b"return")],
         "once: no fencing number is given twice": [(job, fences) for job, fences in runs.items() if len(set(fences)) < len(fences)],

@@ -485,6 +485,8 @@ The count is of machines and not of one group's holders, so with more than five 
 - The audit logged a node as stopped 50 ms after SIGTERM, though a node serves for some seconds more if its readiness is watched. In a trial the judge took 446 right answers of that node for a minority's. The fault now lasts until the node has exited, as in `audit/machine.sh`.
 - The audit's scene `doors` took the routes of chains, `once`, leaders and heartbeats for an administrator's, since they are newer than it, and failed because the proxy serves them. It now counts them, and claims, as callers' routes.
   So it does not see that the proxy passes on the trim of a chain, which a node allows only if the proxy's credential is an administrator's.
+- The scene `packages-once` demanded that an action's fencing numbers are 1, 2, 3 and so on. Since the nodes run `once`, a caller whose time runs out before its action begins releases its number, so on a busy machine four names failed.
+  The log of each had such a release. In a second run we printed the numbers, and the actions had not run under those that were skipped. The scene now demands that the numbers rise and, as before, that each run but the last declared that nothing happened.
 
 These changes have had no second reader.
 
