@@ -51,6 +51,8 @@ A third reading found a fifth. A plain retirement seals without a claim, and ret
 The next run proposed it there, was answered at once, and ended. The opened cluster said *sealed*, and later gave the decision. To refuse retirements would stop a resumed restore, which gives its own.
 So the tables' mark stays until no retirement is under way. A retention rule's steps are in no ledger, and could be cut short in the same place, so they wait for the opening.
 And an opening proposed its gap fillers without a claim, and went on if a further restore overtook it. It now claims like an import.
+An import of release 0.3.0 made no claim either. Its vote at one replica, and an interrupted load at another, could have had the next run propose the slot and be answered at once. We found that by reading, and did not play it.
+A cluster that is upgraded while it is closed now claims every class first. Its restores therefore stay as slow as they were in that release.
 In 59 runs on real processes, with kills, freezes, two commands at once, seals and retirements amid the tables, no answer was wrong. None of those runs could have stalled a retirement for long enough.
 
 A recovery forgets the mark, which is safe: no replica votes until it has merged every surviving disk.
@@ -98,9 +100,6 @@ a table that overwrites held records (seed 18), a load that ends at one replica 
 the requests now begin small, and follow their duration.
 
 ## What is left
-
-An import of release 0.3.0 made no claim. Suppose that it left a vote at one replica, which nothing finished before the cluster was upgraded and took tables, and that a load of the same slot was then interrupted at one other replica.
-The next run could propose the slot at that replica, and be answered at once. We found this by reading, and have neither shown nor closed it. A claim of every class when a closed cluster is upgraded would close it.
 
 An interrupted `--accept-damage` of a damaged table needs a new cluster. To go on, it would have to show that the damage has not grown.
 

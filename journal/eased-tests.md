@@ -488,7 +488,7 @@ The count is of machines and not of one group's holders, so with more than five 
 - The scene `packages-once` demanded that an action's fencing numbers are 1, 2, 3 and so on. Since the nodes run `once`, a caller whose time runs out before its action begins releases its number, so on a busy machine four names failed.
   The log of each had such a release. In a second run we printed the numbers, and the actions had not run under those that were skipped. The scene now demands that the numbers rise and, as before, that each run but the last declared that nothing happened.
 
-These changes have had no second reader.
+A second reader found the first two as strict. The third is **narrower:** no deadline is owed by that node between SIGTERM and its exit. Its answers are judged as before.
 
 ## The known issue of links that all stall
 
@@ -496,6 +496,7 @@ These changes have had no second reader.
 It has become a race with a ceiling, a tenth of the calls. `TestLinksThatAllStallCostFewCallsTheirAnswer` is new, and demands in the same scene that 95% of the calls of three runs are decided.
 
 `TestKnownIssueLossyNodesAreNotPassedOverWhileLargeValuesFillSlowLinks` has become a race too, with its scene and its demand unchanged. Links that stall now send fewer packets, and so it failed to show in about one run of thirty.
+A second reader accepts both. Neither had a ceiling before. What is lost is that a cure no longer makes them fail.
 
 ## Sources of release 0.2.0
 

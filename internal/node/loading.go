@@ -20,7 +20,7 @@ import (
 // A restore writes decisions to the replicas as tables, with no ballot. That is safe only for a slot for which nothing else can be
 // chosen. The cluster is closed to clients, and begins no import or seal while it takes tables. But earlier ones may have ended, or
 // be under way. So a slot is left for the caller to propose if it has been claimed (retention/claims.go), or a majority has a trace of
-// it: earlier releases made no claims, and a recovery forgets them. Each replica looks again as it writes (host/restoring.go).
+// it, since a recovery forgets the claims. Each replica looks again as it writes (host/restoring.go).
 // The rest are restored once they are durable on a majority, where every later ballot meets them.
 
 const (

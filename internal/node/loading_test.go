@@ -10,6 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/store/codec"
@@ -154,4 +155,16 @@ func TestAGapIsFilledOnlyUnderAClaim(t *testing.T) {
 	if !claims.Cover("pay/once/1") {
 		t.Error("a table could be loaded over a filler that is under way")
 	}
+}
+
+// An import of the last release made no claim, and may have left a vote where no load looks.
+func TestATableIsProposedInAClusterThatWasUpgradedWhileClosed(t *testing.T) {
+	heavy.Skip(t)
+	c := newCluster(t, 3, 1)
+	c.layout.Level = topology.TableLevel - 1
+	c.layout = c.layout.ForRestore()
+	c.start(c.all()...)
+	c.awaitEach(c.all(), "has a map that allows tables", func(m *member) bool { return m.Map().Needs(topology.TableLevel) == nil })
+	c.takeTables()
+	c.expectLoad("a", "b", "c")
 }

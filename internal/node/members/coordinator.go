@@ -28,11 +28,12 @@ const (
 )
 
 // Run does this node's part in healing, and a coordinator's work whenever it is one, until ctx ends.
-func (c *Changer) Run(ctx context.Context) {
+// It raises the map's level only after beforeRaise has succeeded.
+func (c *Changer) Run(ctx context.Context, beforeRaise func(context.Context) error) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() { c.watch(ctx) })
-	watching.Go(func() { c.raiseLevel(ctx) })
+	watching.Go(func() { c.raiseLevel(ctx, beforeRaise) })
 
 	var s coordinator
 	var poll <-chan time.Time

@@ -158,7 +158,7 @@ func TestACoordinatorLooksAgainAtAMapThatCouldBeBetter(t *testing.T) {
 			t.Fatal(err)
 		}
 		network := &deadNetwork{seemsUp: true}
-		go network.firstNodeOf(t, unplanned).Run(t.Context())
+		go network.firstNodeOf(t, unplanned).Run(t.Context(), func(context.Context) error { return nil })
 		time.Sleep(3 * reviewEvery)
 		if _, asked := network.asked.Load(uint32(7)); !asked {
 			t.Error("the node without a seat was never asked whether it is up")

@@ -37,26 +37,29 @@ func (c *Changer) allUpgraded(ctx context.Context, layout *topology.Map) bool {
 func (c *Changer) AwaitsUpgrade(ctx context.Context) bool { return !c.allUpgraded(ctx, c.maps.Map()) }
 
 // raise proposes the next level, if the cluster is ready for it. The proposal can only follow the map whose members were asked.
-func (c *Changer) raise(ctx context.Context, layout *topology.Map) error {
+func (c *Changer) raise(ctx context.Context, layout *topology.Map, before func(context.Context) error) error {
 	upgraded := c.allUpgraded(ctx, layout)
 	if !upgraded && layout.TakesSteps() || !c.hasFormed(ctx, layout) {
 		return nil
 	}
 	var d topology.Decision // every node of this peer protocol can take steps
 	if upgraded {
+		if err := before(ctx); err != nil {
+			return err
+		}
 		d.Level = topology.Level
 	}
 	return c.maps.Propose(ctx, layout, d)
 }
 
 // raiseLevel returns once the map has this release's level, or ctx has ended.
-func (c *Changer) raiseLevel(ctx context.Context) {
+func (c *Changer) raiseLevel(ctx context.Context, before func(context.Context) error) {
 	for c.maps.Map().Level < topology.Level || c.maps.Unconfirmed() != nil {
 		if !sleep.For(ctx, raisePoll+time.Duration(len(c.maps.Map().Nodes))*raisePollPerNode) {
 			return
 		}
 		if layout := c.maps.Map(); layout.Level < topology.Level && c.isCoordinator(layout) {
-			if err := c.raise(ctx, layout); err != nil && ctx.Err() == nil {
+			if err := c.raise(ctx, layout, before); err != nil && ctx.Err() == nil {
 				c.mesh.Log.Warn("cannot raise the format of the map yet", "error", err)
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -85,6 +86,14 @@ func (k *Coordinator) ClaimForSeal(ctx context.Context, span stream.Span) error 
 		return err
 	}
 	return k.checkNoTables(ctx)
+}
+
+// ClaimForEarlierReleases must succeed before the map gets [topology.TableLevel]. The imports and seals of those releases made no claims.
+func (k *Coordinator) ClaimForEarlierReleases(ctx context.Context) error {
+	if layout := k.maps.Map(); !layout.Restore.Closed() || layout.Level >= topology.TableLevel {
+		return nil
+	}
+	return k.note(ctx, claim{Classes: []uint32{everyClass}})
 }
 
 func (k *Coordinator) isRetired(ctx context.Context, span stream.Span) (bool, error) {
