@@ -337,6 +337,63 @@ paths:
         "429": {$ref: "#/components/responses/Overloaded"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/claims:
+    post:
+      operationId: claim
+      summary: Claim several names for good, all or none
+      description: >-
+        A claim loses only if another holds one of its names. With the same key, owner and set of names it gets the same answer again.
+        It needs the right to propose for every name. The names have nothing to do with slots.
+      parameters:
+        - {name: Idempotency-Key, in: header, description: "Without one, a retry loses to its own first attempt.", schema: {type: string, maxLength: 128}}
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [owner, names]
+              additionalProperties: false
+              properties:
+                owner: {type: string, minLength: 1, maxLength: 512, description: "What rivals are told.", example: payout-7}
+                names: {type: array, minItems: 1, maxItems: 1000, items: {type: string, minLength: 1, maxLength: 512, example: invoice/1}}
+      responses:
+        "201": {$ref: "#/components/responses/Claim"}
+        "200": {$ref: "#/components/responses/Claim"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "422":
+          description: An identity has won with this key, and the cluster now runs without TLS.
+          content:
+            application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/claims/{name}:
+    get:
+      operationId: holder
+      summary: Be told the owner of the claim that holds a name
+      parameters:
+        - {name: name, in: path, required: true, description: "As that of a slot.", schema: {type: string, minLength: 1, maxLength: 512}, example: invoice/1}
+        - {name: Verdict-Slot, in: header, description: "The name again, as for a slot.", schema: {type: string}}
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The name is held for good.
+          content:
+            application/json:
+              schema: {type: object, required: [name, owner], properties: {name: {type: string}, owner: {type: string}}}
+        "404": {$ref: "#/components/responses/Undecided"}
+        "410": {$ref: "#/components/responses/Gone"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/heartbeats/{id}:
     post:
       operationId: beat
@@ -1402,6 +1459,11 @@ components:
               held: {type: boolean, description: "False once the holder has resigned, or has been silent for its lease."}
               holder: {type: string}
               token: {type: string, description: "Only with 201."}
+    Claim:
+      description: With 201 the claim holds every name. With 200 it holds none, and `name` is one that the claim of `owner` holds.
+      content:
+        application/json:
+          schema: {type: object, required: [won, owner], properties: {won: {type: boolean}, name: {type: string}, owner: {type: string}}}
     Deposed:
       description: The token holds no term. Stop leading, and campaign with a new one.
       content:

@@ -1,15 +1,11 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"iter"
-	"strings"
 	"time"
-	"unicode"
 
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -54,13 +50,9 @@ func (ch Chain) AppendAfter(ctx context.Context, after uint64, value []byte, opt
 }
 
 func (ch Chain) append(ctx context.Context, after *uint64, value []byte, opts []ProposeOption) (uint64, error) {
-	var named stream.Call
-	for _, opt := range opts {
-		opt(&named)
-	}
-	key := cmp.Or(named.Key, rand.Text())
-	if strings.Trim(key, " ") != key || strings.ContainsFunc(key, unicode.IsControl) {
-		return 0, because(ErrInvalid, errors.New("the key of an append may have no control character, and no space at either end"))
+	key, err := headerKey(opts)
+	if err != nil {
+		return 0, because(ErrInvalid, err)
 	}
 	answer, inDoubt, err := ch.call(ctx, stream.ChainCall{Op: stream.ChainAppend, Number: after, Key: key, Value: string(value)})
 	if inDoubt {
@@ -126,30 +118,11 @@ func (ch Chain) call(ctx context.Context, call stream.ChainCall) (_ stream.Chain
 	if err := check(stream.Call{Slot: call.Chain, Key: call.Key, Value: call.Value}); err != nil {
 		return stream.ChainAnswer{}, false, because(ErrInvalid, err)
 	}
-	ctx, cancel := withDefaultTimeout(ctx)
-	defer cancel()
-	if call.Wait == 0 {
-		makeRoom, err := ch.client.lister.awaitTurn(ctx)
-		if err != nil {
-			return stream.ChainAnswer{}, false, err
-		}
-		defer makeRoom()
-	}
-	var doubts doubts
-	answer, err := fetch(ctx, ch.client, ch.client.lister, call.Wait, func(ctx context.Context, address string) (answer stream.ChainAnswer, cluster string, err error) {
-		doubts.count(ctx, func(ctx context.Context) (string, error) {
-			answer, cluster, err = ch.client.lister.CallChain(ctx, address, call)
-			return cluster, err
-		})
-		return answer, cluster, err
+	answer, inDoubt, err := request(ctx, ch.client, "chains", call.Wait, func(ctx context.Context, address string) (stream.ChainAnswer, string, error) {
+		return ch.client.lister.CallChain(ctx, address, call)
 	})
-	switch kind, refusal := problemIn(err); {
-	case finalProblems[kind] != nil:
-		return answer, false, wordedError{finalProblems[kind], refusal}
-	case kind == "beyond-head":
+	if kind, refusal := problemIn(err); kind == "beyond-head" {
 		err = wordedError{fmt.Errorf("%w: %w", ErrNotHead, ErrBeyondHead), refusal}
-	case kind == "no-such-route":
-		err = because(ErrInvalid, errors.New("that node or proxy has a release without chains; upgrade it"))
 	}
-	return answer, err != nil && doubts.Load() > 0, err
+	return answer, inDoubt, err
 }

@@ -1,18 +1,22 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"net/http/httptrace"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode"
 
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
-// What the calls of chains, elections and Once share. Each is an HTTP request of its own, which fetch takes to the endpoints.
+// What the calls of chains, claims, elections and Once share. Each is an HTTP request of its own, which fetch takes to the endpoints.
 
 const (
 	// In HTTP/1.1 each call in progress has a connection. So only maxTurns begin at once, or a crowd's handshakes would leave no time
@@ -30,6 +34,45 @@ func (l *lister) awaitTurn(ctx context.Context) (makeRoom func(), _ error) {
 	leave := sync.OnceFunc(func() { <-l.turns })
 	lapse := time.AfterFunc(longestTurn, leave)
 	return func() { lapse.Stop(); leave() }, nil
+}
+
+// headerKey returns the key of the options, or else a random one. A header must be able to carry it.
+func headerKey(opts []ProposeOption) (string, error) {
+	var named stream.Call
+	for _, opt := range opts {
+		opt(&named)
+	}
+	if strings.Trim(named.Key, " ") != named.Key || strings.ContainsFunc(named.Key, unicode.IsControl) {
+		return "", errors.New("the key of an append or a claim may have no control character, and no space at either end")
+	}
+	return cmp.Or(named.Key, rand.Text()), nil
+}
+
+// request takes a call of some feature to the nodes. It also reports whether that has failed in such a way that an attempt may still take effect.
+func request[Answer any](ctx context.Context, c *Client, feature string, wait time.Duration, ask func(context.Context, string) (Answer, string, error)) (none Answer, inDoubt bool, _ error) {
+	ctx, cancel := withDefaultTimeout(ctx)
+	defer cancel()
+	if wait == 0 {
+		makeRoom, err := c.lister.awaitTurn(ctx)
+		if err != nil {
+			return none, false, err
+		}
+		defer makeRoom()
+	}
+	var doubts doubts
+	answer, err := fetch(ctx, c, c.lister, wait, func(ctx context.Context, address string) (answer Answer, cluster string, err error) {
+		doubts.count(ctx, func(ctx context.Context) (string, error) {
+			answer, cluster, err = ask(ctx, address)
+			return cluster, err
+		})
+		return answer, cluster, err
+	})
+	if kind, refusal := problemIn(err); finalProblems[kind] != nil {
+		return answer, false, wordedError{finalProblems[kind], refusal}
+	} else if kind == "no-such-route" {
+		err = because(ErrInvalid, fmt.Errorf("that node or proxy has a release without %s; upgrade it", feature))
+	}
+	return answer, err != nil && doubts.Load() > 0, err
 }
 
 // doubts counts a call's attempts that may yet take effect: those that are under way, or were sent and neither answered nor rejected.

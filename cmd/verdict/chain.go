@@ -7,9 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os/signal"
 	"strconv"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,20 +24,25 @@ func newChainCommand() *cobra.Command {
 
 // chainCommand completes a command whose first argument names a chain.
 func chainCommand(cmd *cobra.Command, o *endpoints, args int, run func(chain client.Chain, args []string) error) *cobra.Command {
-	cmd.Args, cmd.ValidArgsFunction = cobra.ExactArgs(args), cobra.NoFileCompletions
+	return clientCommand(cmd, o, cobra.ExactArgs(args), func(c *client.Client, args []string) error { return run(c.Chain(args[0]), args) })
+}
+
+// clientCommand completes a command that needs a client.
+func clientCommand(cmd *cobra.Command, o *endpoints, args cobra.PositionalArgs, run func(c *client.Client, args []string) error) *cobra.Command {
+	cmd.Args, cmd.ValidArgsFunction = args, cobra.NoFileCompletions
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		c, err := o.client()
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		return o.withExitCode(run(c.Chain(args[0]), args))
+		return o.withExitCode(run(c, args))
 	}
 	o.addFlags(cmd)
 	return cmd
 }
 
-// withExitCode is for the errors of chains and elections.
+// withExitCode is for the errors of chains, claims and elections.
 func (o *endpoints) withExitCode(err error) error {
 	switch _, named := errors.AsType[*exitStatus](err); {
 	case named:
@@ -93,14 +96,8 @@ Exit codes:
 		if err != nil {
 			return err
 		}
-		// Neither a reader that has gone nor a lost terminal may end the process before it has told its key.
-		signal.Ignore(syscall.SIGPIPE)
-		running := cmd.Context()
-		if !signal.Ignored(syscall.SIGHUP) {
-			var stop context.CancelFunc
-			running, stop = signal.NotifyContext(running, syscall.SIGHUP)
-			defer stop()
-		}
+		running, stop := untilKeyIsTold(cmd.Context())
+		defer stop()
 		ctx, cancel := context.WithTimeout(running, o.timeout)
 		defer cancel()
 		key, number := cmp.Or(*given, rand.Text()), uint64(0)

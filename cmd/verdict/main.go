@@ -35,7 +35,7 @@ a slot and be told its one decision, which never changes.`,
 		SilenceErrors:     true,
 		SilenceUsage:      true,
 	}
-	addGroup(cmd, "Use a cluster:", newProposeCommand(), newReadCommand(), newListCommand(), newWatchCommand(), newChainCommand(), newOnceCommand(), newLeaderCommand(), newProxyCommand())
+	addGroup(cmd, "Use a cluster:", newProposeCommand(), newReadCommand(), newListCommand(), newWatchCommand(), newChainCommand(), newOnceCommand(), newLeaderCommand(), newClaimCommand(), newHolderCommand(), newProxyCommand())
 	addGroup(cmd, "Run a cluster:", newDevCommand(), newInitCommand(), newCertsCommand(), newServeCommand(vfs.Default), newBootstrapCommand(),
 		newStatusCommand(), newInspectCommand(), newNodeCommand(), newHomeCommand(), newExportCommand(), newImportCommand(),
 		newConflictsCommand(), newRecoverCommand())

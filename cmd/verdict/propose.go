@@ -89,14 +89,8 @@ func (o *proposeOptions) propose(cmd *cobra.Command, slot string, value []byte) 
 	if o.key == "" {
 		o.key = rand.Text()
 	}
-	// Neither a reader that has gone nor a lost terminal may end the process before it has told its key.
-	signal.Ignore(syscall.SIGPIPE)
-	running := cmd.Context()
-	if !signal.Ignored(syscall.SIGHUP) {
-		var stop context.CancelFunc
-		running, stop = signal.NotifyContext(running, syscall.SIGHUP)
-		defer stop()
-	}
+	running, stop := untilKeyIsTold(cmd.Context())
+	defer stop()
 	ctx, cancel := context.WithTimeout(running, o.timeout)
 	defer cancel()
 	decision, err := c.Propose(ctx, slot, value, client.WithKey(o.key))
@@ -124,6 +118,14 @@ func (o *proposeOptions) propose(cmd *cobra.Command, slot string, value []byte) 
 	default:
 		return exit(exitNo, answer{Slot: slot, Outcome: "lost", Key: o.key}.printDecided(out, o.json, decision.Value))
 	}
+}
+
+// untilKeyIsTold lets neither a reader that has gone nor a lost terminal end the process. The latter ends the context instead.
+func untilKeyIsTold(ctx context.Context) (context.Context, context.CancelFunc) {
+	if signal.Ignore(syscall.SIGPIPE); signal.Ignored(syscall.SIGHUP) {
+		return ctx, func() {}
+	}
+	return signal.NotifyContext(ctx, syscall.SIGHUP)
 }
 
 // unlessStopped returns what write does, unless that is still blocked a moment after ctx has ended.

@@ -38,16 +38,22 @@ func (b backend) callChain(ctx context.Context, call stream.ChainCall) (answer s
 			}
 		}
 		return answer, nil
-	} else if _, unknown := errors.AsType[*client.UnknownOutcomeError](err); !unknown {
+	}
+	return answer, keyedProblem(err, call.Op == stream.ChainAppend)
+}
+
+// keyedProblem is [problemOf] for the calls of chains and claims.
+func keyedProblem(err error, writes bool) *problem.Problem {
+	if _, unknown := errors.AsType[*client.UnknownOutcomeError](err); !unknown {
 		for _, p := range chainProblems {
 			if errors.Is(err, p.err) {
-				return answer, p.kind.Because("%v", err)
+				return p.kind.Because("%v", err)
 			}
 		}
 	} else if errors.Is(err, client.ErrInvalid) { // a 400 would say that nothing has changed
-		return answer, problem.Unavailable.Because("the append may still be carried out: ask again with the same key")
+		return problem.Unavailable.Because("the request may still be carried out: ask again with the same key")
 	}
-	return answer, problemOf(err, node.Request{Propose: call.Op == stream.ChainAppend})
+	return problemOf(err, node.Request{Propose: writes})
 }
 
 // within returns the context of a call that may wait. A wait ends when the proxy stops.

@@ -155,7 +155,7 @@ func (p *proxy) serve(w http.ResponseWriter, r *http.Request, arrived time.Time,
 	case stream.WatchPath:
 		b.serveWatch(w, r, &p.pages)
 	default:
-		if handler := (server.Recipes{Chains: b.callChain, Once: b.callOnce, Beats: b.takeBeat, Leaders: b.callLeader}).HandlerFor(r.URL.Path); handler != nil {
+		if handler := (server.Recipes{Chains: b.callChain, Once: b.callOnce, Beats: b.takeBeat, Leaders: b.callLeader, Claims: b.callClaim}).HandlerFor(r.URL.Path); handler != nil {
 			handler.ServeHTTP(w, r)
 			return
 		}

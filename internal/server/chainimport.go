@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,14 +17,16 @@ import (
 // checkImportedChains refuses the slots of a chain that has gone another way in this cluster. To leave out only those in conflict
 // would put the end of one chain after the beginning of another. An export has the batches in order, so the import stops before that end.
 func (a *api) checkImportedChains(ctx context.Context, decisions []admin.Decision) *problem.Problem {
-	layout, byChain := a.node.Map(), map[string][]admin.Decision{}
+	layout, byChain, some := a.node.Map(), map[string][]admin.Decision{}, false
 	for _, d := range decisions {
 		if name, ofChain := chain.Of(d.Slot); ofChain {
-			byChain[name] = append(byChain[name], d)
+			if some = true; !strings.Contains(d.Slot, chain.ClaimTag) { // a name's holder is one slot, which no import overwrites
+				byChain[name] = append(byChain[name], d)
+			}
 		}
 	}
-	if err := layout.Needs(topology.ChainLevel); err != nil && len(byChain) > 0 {
-		return problem.Unavailable.Because("a slot is one of a chain, so nothing in this batch was proposed: %v", err)
+	if err := layout.Needs(topology.ChainLevel); err != nil && some {
+		return problem.Unavailable.Because("a slot is one of a chain or of a claim, so nothing in this batch was proposed: %v", err)
 	} else if layout.Restore.Stage == topology.RestoreLoading { // one backup, into a cluster that no client has reached
 		return nil
 	}

@@ -29,6 +29,7 @@ type Recipes struct {
 	Once    OnceBackend
 	Beats   BeatBackend
 	Leaders LeaderBackend
+	Claims  ClaimBackend
 }
 
 // HandlerFor returns the handler of a path, or nil if that is none of theirs.
@@ -42,6 +43,8 @@ func (rs Recipes) HandlerFor(path string) http.Handler {
 		return rs.Beats
 	case strings.HasPrefix(path, stream.LeadersPath):
 		return rs.Leaders
+	case path == stream.ClaimsPath || strings.HasPrefix(path, stream.ClaimsPath+"/"):
+		return rs.Claims
 	}
 	return nil
 }

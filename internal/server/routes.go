@@ -94,7 +94,7 @@ func (a *api) routes() map[string]route {
 
 // Patterns returns every HTTP route as a ServeMux pattern.
 func Patterns() []string {
-	return slices.AppendSeq(slices.Concat(slotPatterns(), chainPatterns(), oncePatterns(), leaderPatterns()), maps.Keys(new(api).routes()))
+	return slices.AppendSeq(slices.Concat(slotPatterns(), chainPatterns(), oncePatterns(), leaderPatterns(), claimPatterns()), maps.Keys(new(api).routes()))
 }
 
 // needsNoMap matches the paths that a node serves before it believes its map.
@@ -103,7 +103,7 @@ var needsNoMap = regexp.MustCompile(`^/(livez|metrics|v1/status|v1/founding)$`)
 // handler serves all that a node serves. Its requests must carry an [exchange].
 func (a *api) handler() http.Handler {
 	slots := a.restrict(route{audience: identified, handler: SlotHandler{Backend: a.gate, Rejected: a.gate.reject}.ServeHTTP})
-	recipes := Recipes{a.gate.callChain, a.gate.callOnce, a.gate.takeBeat, a.gate.callLeader}
+	recipes := Recipes{a.gate.callChain, a.gate.callOnce, a.gate.takeBeat, a.gate.callLeader, a.gate.callClaim}
 	rpc, others := a.grpcHandler(), a.router()
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -17,6 +17,8 @@ const (
 	batchTag  = separator + "b"
 	keyTag    = separator + "k"
 	termsTag  = separator + "t"
+	// ClaimTag follows a name in the slots of package claim, which are stored and carried as those of a chain are.
+	ClaimTag = separator + "c"
 
 	// KeyBytes is the size of the hash that stands for a key.
 	KeyBytes = 16
@@ -46,14 +48,15 @@ func NameOf(slot string) (name string, ok bool) {
 	return slot, false
 }
 
-// IsSlot reports whether slot has the form of a batch or of a key record. It does not check the chain's name.
+// IsSlot reports whether slot has the form of a batch, of a key record or of a slot of a claim. It does not check the chain's name.
 func IsSlot(slot string) bool {
 	name, _ := NameOf(slot)
 	isHexAfter := func(tag string, length int) bool {
 		digits, tagged := strings.CutPrefix(strings.TrimPrefix(slot[len(name):], termsTag), tag)
 		return tagged && len(digits) == length && strings.Trim(digits, "0123456789abcdef") == ""
 	}
-	return isHexAfter(batchTag, 16) || isHexAfter(keyTag, 2*KeyBytes)
+	return isHexAfter(batchTag, 16) || isHexAfter(keyTag, 2*KeyBytes) ||
+		isHexAfter(ClaimTag, 0) || isHexAfter(ClaimTag, 8) || isHexAfter(ClaimTag, 2*KeyBytes+8)
 }
 
 // IsTrim reports whether a span has the form that [Chain.Trim] gives it.

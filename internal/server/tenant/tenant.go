@@ -178,6 +178,13 @@ func (t *Tenant) ChargeRead(id *access.Identity, records int) time.Duration {
 	return t.limiter.ReserveN(now, min(1+records/recordsPerCall, maxCost)).DelayFrom(now)
 }
 
+// Charge counts further calls for one that has been let in. The identity's next calls pay for them.
+func (t *Tenant) Charge(id *access.Identity, calls int) {
+	for now := time.Now(); t != nil && id.Rate > 0 && calls > 0; calls -= maxCost {
+		t.limiter.ReserveN(now, min(calls, maxCost))
+	}
+}
+
 // CostOf returns how many calls a request counts as.
 func CostOf(req *node.Request) int { return 1 + len(req.Proposal.Value)/bytesPerCall }
 

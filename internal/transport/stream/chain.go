@@ -208,7 +208,7 @@ const maxIdleConns = 1024
 // isAnswer reports whether any other node would have said the same, so that the connection is worth keeping.
 func isAnswer(request *http.Request, response *http.Response) bool {
 	final := []int{http.StatusNotFound, http.StatusConflict, http.StatusGone, http.StatusUnprocessableEntity}
-	named := strings.HasPrefix(request.URL.Path, ChainsPath) || strings.HasPrefix(request.URL.Path, LeadersPath) ||
+	named := strings.HasPrefix(request.URL.Path, ChainsPath) || strings.HasPrefix(request.URL.Path, LeadersPath) || strings.HasPrefix(request.URL.Path, ClaimsPath) ||
 		strings.HasPrefix(request.URL.Path, OncePath) && response.StatusCode != http.StatusNotFound
 	return response.StatusCode/100 == 2 || named && slices.Contains(final, response.StatusCode)
 }

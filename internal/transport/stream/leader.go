@@ -111,12 +111,16 @@ func (c LeaderCall) Check() error {
 	case c.Wait < 0 || c.Wait > MaxOnceWait:
 		return fmt.Errorf("wait for 0s to %v, and then ask again", MaxOnceWait)
 	case c.Op != LeaderCampaign:
-	case c.Holder == "" || len(c.Holder) > maxHolder || !utf8.ValidString(c.Holder) || strings.ContainsFunc(c.Holder, unicode.IsControl):
+	case !isHolder(c.Holder):
 		return fmt.Errorf("give a holder, such as your address, in up to %d bytes of UTF-8 without control characters", maxHolder)
 	case c.Lease < MinTermLease || c.Lease > MaxLease:
 		return errors.New("give a lease from 1 s to 7 days, such as 10s")
 	}
 	return nil
+}
+
+func isHolder(text string) bool {
+	return text != "" && len(text) <= maxHolder && utf8.ValidString(text) && !strings.ContainsFunc(text, unicode.IsControl)
 }
 
 func (c LeaderCall) target() string {

@@ -1,0 +1,150 @@
+// Package claim gives several names to one claim, all or none, in write-once slots. journal/claims.md has the design.
+//
+//   - format.go: a name has a row of intents and a holder, and each attempt of a claim has a fate
+//   - claim.go: the attempts of a claim
+//   - names.go: going along the intents of some names
+//
+// An intent points to the fate of an attempt. An attempt wins only if it has an intent on every name, and an intent is proposed
+// only after all earlier ones of its name have failed. So no two claims win one name. An attempt that is in the way is made to yield,
+// and its claim goes on with the next attempt. So a claim loses only to a holder.
+//
+// Nobody is told of a holder before the name's own slot for that has it, unless the name is sealed. So a name has one
+// holder even if a restore has lost some of these slots.
+//
+// Any number of nodes may work on one claim at once. All they share is the slots.
+package claim
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/verdict-project/verdict/internal/core/chain"
+)
+
+// MaxNames is the most names in a claim.
+const MaxNames = 1000
+
+// Slots is the way to the cluster. After an error, a proposal may still win at any later time.
+type Slots interface {
+	// Do carries out ops in any order, and each linearizably.
+	Do(ops ...chain.Op) ([]chain.Slot, error)
+	// Await gives a rival's attempt, counted from 0, some time to decide its slot. It may return at any moment.
+	Await(slot string, attempt uint32)
+}
+
+// ErrDamaged can only follow an import of lines that no cluster wrote.
+var ErrDamaged = errors.New("a slot of a claim has a value that no node writes; retire that name")
+
+// Claim asks for at least one name. The same Key, Owner and set of Names make the same claim.
+type Claim struct {
+	Key, Owner string
+	Identity   string // which is empty without TLS
+	Names      []string
+}
+
+// Answer is an Outcome, the Name that has caused a refusal, and the Owner of the claim that holds it.
+type Answer struct {
+	Outcome     Outcome
+	Name, Owner string
+}
+
+// Settle takes the claim to its end, from wherever any copy of it has stopped.
+func (c Claim) Settle(s Slots) (Answer, error) {
+	sorted := slices.Compact(slices.Sorted(slices.Values(c.Names)))
+	all, last := namesOf(sorted...), sorted[len(sorted)-1]
+	win := record{Outcome: Won, Claim: idOf(c.Key, c.Owner, sorted), Owner: c.Owner, Identity: c.Identity}
+	for attempt := uint32(0); ; attempt++ {
+		slot := fateSlot(last, win.Claim, attempt)
+		found, err := all.readHolders(s, chain.Op{Slot: slot})
+		if err == nil && found[0].State == chain.Undecided {
+			found, err = all.try(s, slot, win)
+		}
+		if err != nil {
+			return Answer{}, err
+		}
+		switch fate, err := recordIn(found[0]); {
+		case err != nil:
+			return Answer{}, err
+		case fate.Outcome == yielded:
+		case fate.Outcome == Won:
+			return c.confirm(s, all, fate)
+		case found[0].State == chain.Gone:
+			return Answer{Outcome: Retired, Name: last}, nil
+		case found[0].State == chain.Void: // so the last name is sealed, and gives every copy the same answer
+			all.release(s)
+			a, err := Holder(s, last)
+			if a.Outcome == Won {
+				a.Outcome = Lost
+			} else if a.Outcome == Free {
+				a.Outcome = Sealed
+			}
+			return a, err
+		case uint(fate.Name) >= uint(len(all)):
+			return Answer{}, ErrDamaged
+		default:
+			all.release(s)
+			return Answer{fate.Outcome, sorted[fate.Name], fate.Owner}, nil
+		}
+	}
+}
+
+// try puts an attempt's intents on the names, proposes its fate, and returns what that slot then holds.
+func (all names) try(s Slots, slot string, win record) ([]chain.Slot, error) {
+	stops := func(n *name) bool { return n.stands.Outcome != Free && n.stands.Claim != win.Claim }
+	for left := all.with(Free); len(left) > 0 && !slices.ContainsFunc(all, stops); {
+		var err error
+		if left, err = left.step(s, slot); err != nil {
+			return nil, err
+		}
+	}
+	fate := win
+	own, stop := slices.IndexFunc(all, func(n *name) bool { return n.stands.Claim == win.Claim }), slices.IndexFunc(all, stops)
+	switch {
+	case own >= 0 && stop >= 0: // it has won once, so it must not be told that it holds none
+		return []chain.Slot{{State: chain.Decided, Value: record{Outcome: Retired, Name: stop}.encode()}}, nil
+	case own >= 0:
+		fate = all[own].stands
+	case stop >= 0:
+		if fate = (record{Outcome: all[stop].stands.Outcome, Owner: all[stop].stands.Owner, Name: stop}); fate.Outcome == Won {
+			fate.Outcome = Lost
+		}
+	}
+	return s.Do(chain.Op{Slot: slot, Value: fate.encode()})
+}
+
+// confirm makes a claim that has won the holder of each name. It trusts no name to be so already.
+func (c Claim) confirm(s Slots, all names, win record) (Answer, error) {
+	open := all.with(Free)
+	for _, n := range open {
+		n.stands = win
+	}
+	if err := open.writeHolders(s); err != nil {
+		return Answer{}, err
+	}
+	sealed := slices.DeleteFunc(open, func(n *name) bool { return !n.sealed })
+	if err := sealed.look(s); err != nil {
+		return Answer{}, err
+	}
+	for _, n := range all {
+		if n.stands != win {
+			return Answer{Outcome: Retired, Name: n.name}, nil
+		}
+	}
+	switch {
+	case win.Identity == c.Identity || win.Identity == "": // as with a slot, a key from before TLS belongs to whoever has it
+		return Answer{Outcome: Won, Owner: win.Owner}, nil
+	case c.Identity == "":
+		return Answer{Outcome: KeyReused}, nil
+	}
+	return Answer{Lost, all[0].name, win.Owner}, nil
+}
+
+// Holder says how a name stood at some time during the call: Free, Won, Sealed or Retired.
+func Holder(s Slots, name string) (Answer, error) {
+	one := namesOf(name)
+	_, err := one.readHolders(s)
+	if err == nil {
+		err = one.with(Free).look(s)
+	}
+	return Answer{one[0].stands.Outcome, name, one[0].stands.Owner}, err
+}

@@ -1,0 +1,82 @@
+package claim
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+
+	"github.com/verdict-project/verdict/internal/core/chain"
+	"github.com/verdict-project/verdict/internal/core/wire"
+)
+
+// The names and values of the slots of claims. They are stored, and must never change.
+
+// Outcome is how a claim or an attempt has ended, or how a name stands.
+type Outcome string
+
+// All but Free are final, until a name is retired.
+const (
+	Free      Outcome = ""           // the name has no holder now
+	Won       Outcome = "won"        // the claim holds every name, or the name is held
+	Lost      Outcome = "lost"       // it holds none, since one has another holder
+	Sealed    Outcome = "sealed"     // it holds none, since one is sealed without a holder
+	Retired   Outcome = "retired"    // what it holds is not known, since a name is retired, or was lost and then taken
+	KeyReused Outcome = "key-reused" // an identity has won with this key, and the caller has no identity to compare
+	yielded   Outcome = "yielded"    // the next attempt decides
+)
+
+// released is an intent that has no attempt. It shows that the intent before it has failed.
+const released = "released"
+
+// record is the value of a fate, or of a holder.
+type record struct {
+	Outcome  Outcome `json:"outcome"`
+	Claim    string  `json:"claim,omitzero"` // the holder's id
+	Owner    string  `json:"owner,omitzero"`
+	Identity string  `json:"identity,omitzero"`
+	Name     int     `json:"name,omitzero"` // in a refusal: which of the sorted names has caused it
+}
+
+func (r record) encode() string {
+	text, _ := json.Marshal(r) // strings and numbers always encode
+	return string(text)
+}
+
+// recordIn returns what the slot of a fate or a holder says. Its Outcome is Free if the slot is undecided.
+func recordIn(slot chain.Slot) (r record, _ error) {
+	if slot.State != chain.Decided {
+		return record{Outcome: [...]Outcome{chain.Void: Sealed, chain.Gone: Retired}[slot.State]}, nil
+	} else if json.Unmarshal([]byte(slot.Value), &r) != nil || r.Outcome == Free {
+		return r, ErrDamaged
+	}
+	return r, nil
+}
+
+// idOf needs the names sorted.
+func idOf(key, owner string, names []string) string {
+	text := wire.AppendString(wire.AppendString(nil, key), owner)
+	for _, name := range names {
+		text = wire.AppendString(text, name)
+	}
+	hash := sha256.Sum256(text)
+	return fmt.Sprintf("%x", hash[:chain.KeyBytes])
+}
+
+func holderSlot(name string) string { return name + chain.ClaimTag }
+
+func intentSlot(name string, index uint32) string {
+	return fmt.Sprintf("%s%s%08x", name, chain.ClaimTag, index)
+}
+
+func fateSlot(last, id string, attempt uint32) string {
+	return fmt.Sprintf("%s%s%s%08x", last, chain.ClaimTag, id, attempt)
+}
+
+// attemptOf is the inverse of fateSlot. The id is empty for any other slot.
+func attemptOf(slot string) (id string, attempt uint32) {
+	name, _ := chain.NameOf(slot)
+	if _, err := fmt.Sscanf(slot[len(name):], chain.ClaimTag+"%32s%8x", &id, &attempt); err != nil || slot != fateSlot(name, id, attempt) {
+		return "", 0
+	}
+	return id, attempt
+}
