@@ -66,7 +66,7 @@ func (e *UnknownOutcomeError) Error() string {
 	if e.Key == "" {
 		return fmt.Sprintf("the action has not run, but the outcome of its claim is unknown: %v; call again", e.Err)
 	}
-	return fmt.Sprintf("the outcome is unknown: %v; propose the same value for %q again with the key %q", e.Err, e.Slot, e.Key)
+	return fmt.Sprintf("the outcome is unknown: %v; repeat the call for %q with the key %q", e.Err, e.Slot, e.Key)
 }
 
 func (e *UnknownOutcomeError) Unwrap() error { return e.Err }

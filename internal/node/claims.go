@@ -2,22 +2,37 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/claim"
+	"github.com/verdict-project/verdict/internal/node/chains"
 )
 
 // ClaimSlots returns the node's way to the slots of claims, whose calls end with the context. That needs a deadline, and the map [topology.ChainLevel].
-func (n *Node) ClaimSlots(ctx context.Context) claim.Slots { return chainSlots{n, ctx} }
+func (n *Node) ClaimSlots(ctx context.Context) claim.Slots {
+	deadline, _ := ctx.Deadline()
+	return claimSlots{chainSlots{n, ctx}, deadline, time.Until(deadline)}
+}
 
-// firstPatience is what a dead claimant can cost a rival. Each of its next two attempts gets twice as much, in case it is only slow.
-const firstPatience = 250 * time.Millisecond
+type claimSlots struct {
+	chainSlots
+	deadline time.Time
+	whole    time.Duration // the time that the call had
+}
 
-// Await leaves half of the call's time for going on, or a caller with short timeouts would never get past a dead rival.
-func (s chainSlots) Await(slot string, attempt uint32) {
-	deadline, _ := s.ctx.Deadline()
-	patience := min(firstPatience<<min(attempt, 2), time.Until(deadline)/2)
+var errRivalUnderWay = errors.New("a rival's claim is under way")
+
+// Await gives a rival half of the call's time, which is usually 1 s, and leaves an eighth for going on. If a rival cannot have even
+// a quarter, the call fails. Its retry has less to write, and so comes here sooner.
+func (s claimSlots) Await(slot string) error {
+	patience := min(s.whole/2, time.Until(s.deadline)-s.whole/8)
 	ctx, cancel := context.WithTimeout(s.ctx, patience)
 	defer cancel()
-	s.wait(ctx, Request{Slot: slot, Wait: 2 * patience})
+	if result := s.wait(ctx, Request{Slot: slot, Wait: s.whole}); result.Outcome == Overloaded {
+		return chains.ErrOverloaded
+	} else if ctx.Err() != nil && patience < s.whole/4 {
+		return errRivalUnderWay
+	}
+	return nil
 }

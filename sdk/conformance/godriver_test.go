@@ -114,6 +114,12 @@ func (g *goCall) invoke(ctx context.Context, op string, args []string) []result 
 			words = append(words, span.Prefix)
 		}
 		return describe(err, words...)
+	case "claim":
+		r, err := g.client.Claim(ctx, args[0], args[2:], client.WithKey(args[1]))
+		return describe(err, map[bool]string{true: "won", false: "lost"}[r.Won], r.Name, r.Owner)
+	case "holder":
+		owner, err := g.client.Holder(ctx, args[0])
+		return describe(err, "value", owner)
 	case "chain":
 		return g.chain(ctx, args)
 	case "election":

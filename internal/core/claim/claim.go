@@ -28,8 +28,8 @@ const MaxNames = 1000
 type Slots interface {
 	// Do carries out ops in any order, and each linearizably.
 	Do(ops ...chain.Op) ([]chain.Slot, error)
-	// Await gives a rival's attempt, counted from 0, some time to decide its slot. It may return at any moment.
-	Await(slot string, attempt uint32)
+	// Await gives a rival some time to decide a slot. It may return at any moment. An error says that the call has no such time left.
+	Await(slot string) error
 }
 
 // ErrDamaged can only follow an import of lines that no cluster wrote.
@@ -55,6 +55,13 @@ func (c Claim) Settle(s Slots) (Answer, error) {
 	win := record{Outcome: Won, Claim: idOf(c.Key, c.Owner, sorted), Owner: c.Owner, Identity: c.Identity}
 	for attempt := uint32(0); ; attempt++ {
 		slot := fateSlot(last, win.Claim, attempt)
+		if attempt > 0 { // so that a retry passes its old attempts without reading every name
+			if found, err := s.Do(chain.Op{Slot: slot}); err != nil {
+				return Answer{}, err
+			} else if found[0].Value == yield {
+				continue
+			}
+		}
 		found, err := all.readHolders(s, chain.Op{Slot: slot})
 		if err == nil && found[0].State == chain.Undecided {
 			found, err = all.try(s, slot, win)
@@ -71,58 +78,63 @@ func (c Claim) Settle(s Slots) (Answer, error) {
 		case found[0].State == chain.Gone:
 			return Answer{Outcome: Retired, Name: last}, nil
 		case found[0].State == chain.Void: // so the last name is sealed, and gives every copy the same answer
-			all.release(s)
-			a, err := Holder(s, last)
-			if a.Outcome == Won {
-				a.Outcome = Lost
-			} else if a.Outcome == Free {
-				a.Outcome = Sealed
-			}
-			return a, err
+			return all.refuse(s, win.Claim, Answer{Outcome: Sealed, Name: last})
 		case uint(fate.Name) >= uint(len(all)):
 			return Answer{}, ErrDamaged
 		default:
-			all.release(s)
-			return Answer{fate.Outcome, sorted[fate.Name], fate.Owner}, nil
+			return all.refuse(s, win.Claim, Answer{Outcome: fate.Outcome, Name: sorted[fate.Name]})
 		}
 	}
 }
 
 // try puts an attempt's intents on the names, proposes its fate, and returns what that slot then holds.
-func (all names) try(s Slots, slot string, win record) ([]chain.Slot, error) {
+func (all names) try(s Slots, slot string, win record) (_ []chain.Slot, err error) {
 	stops := func(n *name) bool { return n.stands.Outcome != Free && n.stands.Claim != win.Claim }
-	for left := all.with(Free); len(left) > 0 && !slices.ContainsFunc(all, stops); {
-		var err error
-		if left, err = left.step(s, slot); err != nil {
-			return nil, err
-		}
+	err = all.open(true).look(s) // an intent from before a seal must not win after it
+	for left := all.open(false); err == nil && len(left) > 0 && !slices.ContainsFunc(all, stops); {
+		left, err = left.step(s, slot)
+	}
+	if err != nil {
+		return nil, err
 	}
 	fate := win
-	own, stop := slices.IndexFunc(all, func(n *name) bool { return n.stands.Claim == win.Claim }), slices.IndexFunc(all, stops)
-	switch {
-	case own >= 0 && stop >= 0: // it has won once, so it must not be told that it holds none
-		return []chain.Slot{{State: chain.Decided, Value: record{Outcome: Retired, Name: stop}.encode()}}, nil
-	case own >= 0:
-		fate = all[own].stands
-	case stop >= 0:
-		if fate = (record{Outcome: all[stop].stands.Outcome, Owner: all[stop].stands.Owner, Name: stop}); fate.Outcome == Won {
+	if stop := slices.IndexFunc(all, stops); stop >= 0 {
+		if fate = (record{Outcome: all[stop].stands.Outcome, Name: stop}); fate.Outcome == Won {
 			fate.Outcome = Lost
 		}
+	} else if own := all.heldBy(win.Claim); own >= 0 { // it has won before, perhaps as another identity
+		fate = all[own].stands
 	}
 	return s.Do(chain.Op{Slot: slot, Value: fate.encode()})
 }
 
+// refuse completes the answer to a claim that has failed. It first looks at the free names, which releases the claim's intents.
+func (all names) refuse(s Slots, id string, refusal Answer) (Answer, error) {
+	if err := all.open(false).look(s); err != nil {
+		return Answer{}, err
+	}
+	switch now, err := Holder(s, refusal.Name); {
+	case err != nil:
+		return Answer{}, err
+	case all.heldBy(id) >= 0 || refusal.Outcome == Retired: // it had won before a restore, so it must not be told that it holds none
+	case now.Outcome == Won:
+		return Answer{Lost, now.Name, now.Owner}, nil
+	case refusal.Outcome == Sealed && now.Outcome != Retired:
+		return refusal, nil
+	}
+	return Answer{Outcome: Retired, Name: refusal.Name}, nil
+}
+
 // confirm makes a claim that has won the holder of each name. It trusts no name to be so already.
 func (c Claim) confirm(s Slots, all names, win record) (Answer, error) {
-	open := all.with(Free)
+	open := slices.Concat(all.open(false), all.open(true))
 	for _, n := range open {
 		n.stands = win
 	}
 	if err := open.writeHolders(s); err != nil {
 		return Answer{}, err
 	}
-	sealed := slices.DeleteFunc(open, func(n *name) bool { return !n.sealed })
-	if err := sealed.look(s); err != nil {
+	if err := slices.DeleteFunc(open, func(n *name) bool { return !n.sealed }).look(s); err != nil {
 		return Answer{}, err
 	}
 	for _, n := range all {
@@ -144,7 +156,7 @@ func Holder(s Slots, name string) (Answer, error) {
 	one := namesOf(name)
 	_, err := one.readHolders(s)
 	if err == nil {
-		err = one.with(Free).look(s)
+		err = one.open(one[0].sealed).look(s)
 	}
 	return Answer{one[0].stands.Outcome, name, one[0].stands.Owner}, err
 }

@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"strconv"
+	"strings"
 
 	"github.com/verdict-project/verdict/internal/core/chain"
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -27,6 +29,9 @@ const (
 
 // released is an intent that has no attempt. It shows that the intent before it has failed.
 const released = "released"
+
+// yield is the value of a fate that has yielded.
+var yield = record{Outcome: yielded}.encode()
 
 // record is the value of a fate, or of a holder.
 type record struct {
@@ -74,9 +79,10 @@ func fateSlot(last, id string, attempt uint32) string {
 
 // attemptOf is the inverse of fateSlot. The id is empty for any other slot.
 func attemptOf(slot string) (id string, attempt uint32) {
-	name, _ := chain.NameOf(slot)
-	if _, err := fmt.Sscanf(slot[len(name):], chain.ClaimTag+"%32s%8x", &id, &attempt); err != nil || slot != fateSlot(name, id, attempt) {
+	_, digits, _ := strings.Cut(slot, chain.ClaimTag)
+	if len(digits) != 2*chain.KeyBytes+8 || !chain.IsSlot(slot) {
 		return "", 0
 	}
-	return id, attempt
+	number, _ := strconv.ParseUint(digits[2*chain.KeyBytes:], 16, 32) // IsSlot has checked them
+	return digits[:2*chain.KeyBytes], uint32(number)
 }

@@ -14,7 +14,7 @@ type name struct {
 	sealed bool   // the slot of its holder is void
 	next   uint32 // the intents before this one have failed,
 	unsure bool   // unless the last of them has a retired fate. Only a further intent can then show that it has failed.
-	after  uint32 // the index after the caller's latest intent, or 0
+	owed   bool   // The last of them has failed, and is no release.
 }
 
 type names []*name
@@ -26,8 +26,14 @@ func namesOf(list ...string) (all names) {
 	return all
 }
 
-func (ns names) with(o Outcome) names {
-	return slices.DeleteFunc(slices.Clone(ns), func(n *name) bool { return n.stands.Outcome != o })
+// open returns the names that seem free, and are sealed or not.
+func (ns names) open(sealed bool) names {
+	return slices.DeleteFunc(slices.Clone(ns), func(n *name) bool { return n.stands.Outcome != Free || n.sealed != sealed })
+}
+
+// heldBy returns the index of a name that a claim holds, or -1.
+func (ns names) heldBy(id string) int {
+	return slices.IndexFunc(ns, func(n *name) bool { return n.stands.Claim == id })
 }
 
 // do carries out an op for each name, and then any more.
@@ -68,7 +74,8 @@ func (ns names) takeHolders(found []chain.Slot) (err error) {
 	return nil
 }
 
-// look finds how the names stand by their intents.
+// look finds how the names stand by their intents. All of them must be sealed, or none. It puts a release after an intent that has
+// failed, so that the name stays free when that fate is retired.
 func (ns names) look(s Slots) (err error) {
 	for len(ns) > 0 && err == nil {
 		ns, err = ns.step(s, "")
@@ -76,13 +83,16 @@ func (ns names) look(s Slots) (err error) {
 	return err
 }
 
-// step proposes an intent for each name, or only reads if mine is empty. It returns the names whose intent there has failed.
+// step proposes an intent for each name, or only looks if mine is empty. It returns the names whose intent there has failed.
 func (ns names) step(s Slots, mine string) (left names, _ error) {
 	found, err := ns.do(s, func(n *name) chain.Op {
-		if n.unsure {
-			return chain.Op{Slot: intentSlot(n.name, n.next)}
+		op := chain.Op{Slot: intentSlot(n.name, n.next)}
+		if mine != "" && !n.unsure {
+			op.Value = mine
+		} else if n.owed {
+			op.Value = released
 		}
-		return chain.Op{Slot: intentSlot(n.name, n.next), Value: mine}
+		return op
 	})
 	if err != nil {
 		return nil, err
@@ -95,9 +105,9 @@ func (ns names) step(s Slots, mine string) (left names, _ error) {
 		case found[i].State != chain.Decided:
 			n.stands, _ = recordIn(found[i]) // only a value can be damaged
 		case found[i].Value == mine:
-			n.after, n.unsure = n.next+1, false
+			n.unsure, n.owed = false, false
 		case found[i].Value == released:
-			n.next, n.unsure, left = n.next+1, false, append(left, n)
+			n.next, n.unsure, n.owed, left = n.next+1, false, false, append(left, n)
 		default:
 			rivals[found[i].Value] = append(rivals[found[i].Value], n)
 		}
@@ -117,7 +127,8 @@ func (ns names) step(s Slots, mine string) (left names, _ error) {
 			if fate.Outcome == Won {
 				n.stands, held = fate, append(held, n)
 			} else if fate.Outcome != Free {
-				n.next, n.unsure, left = n.next+1, found[i].State == chain.Gone, append(left, n)
+				n.unsure = found[i].State == chain.Gone
+				n.next, n.owed, left = n.next+1, !n.unsure, append(left, n)
 			}
 		}
 	}
@@ -125,37 +136,38 @@ func (ns names) step(s Slots, mine string) (left names, _ error) {
 }
 
 // fates reads the fates of rivals, and with force makes the open ones yield. The claim with the lowest id is given time first,
-// so among live rivals that one is not stopped.
+// so among live rivals that one is not stopped. Nobody is forced once the caller's own attempt has ended.
 func fates(s Slots, slots []string, mine string, force bool) ([]chain.Slot, error) {
-	ops := make([]chain.Op, len(slots))
-	for i, slot := range slots {
+	var ops []chain.Op
+	for _, slot := range slots {
 		if id, _ := attemptOf(slot); id == "" {
 			return nil, ErrDamaged
 		}
-		ops[i].Slot = slot
+		ops = append(ops, chain.Op{Slot: slot})
 	}
-	found, err := s.Do(ops...)
-	if err != nil || !force || !slices.Contains(found, chain.Slot{}) {
-		return found, err
+	if mine != "" && len(slots) > 0 {
+		ops = append(ops, chain.Op{Slot: mine})
 	}
-	first := ""
-	lowest, attempt := attemptOf(mine)
-	for i, slot := range slots {
-		if found[i].State == chain.Undecided {
-			ops[i].Value = record{Outcome: yielded}.encode()
-			if id, its := attemptOf(slot); id <= lowest { // which may be a later attempt of the caller's own claim
-				first, lowest, attempt = slot, id, its
+	for awaited := ""; ; {
+		found, err := s.Do(ops...)
+		if err != nil || !force || !slices.Contains(found[:len(slots)], chain.Slot{}) || mine != "" && found[len(slots)].State != chain.Undecided {
+			return found, err
+		}
+		first, forced := "", slices.Clone(ops[:len(slots)])
+		lowest, _ := attemptOf(mine)
+		for i, slot := range slots {
+			if found[i].State == chain.Undecided {
+				forced[i].Value = yield
+				if id, _ := attemptOf(slot); id < lowest {
+					first, lowest = slot, id
+				}
 			}
 		}
+		if first == "" || first == awaited {
+			return s.Do(forced...)
+		} else if err := s.Await(first); err != nil {
+			return nil, err
+		}
+		awaited = first
 	}
-	if first != "" {
-		s.Await(first, attempt)
-	}
-	return s.Do(ops...)
-}
-
-// release follows the intents of a claim that has failed, so that their names stay free when its fate is retired.
-func (ns names) release(s Slots) {
-	ns = slices.DeleteFunc(ns.with(Free), func(n *name) bool { return n.after == 0 })
-	_, _ = ns.do(s, func(n *name) chain.Op { return chain.Op{Slot: intentSlot(n.name, n.after), Value: released} }) // the answer stands without it
 }

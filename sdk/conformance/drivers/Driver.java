@@ -67,6 +67,11 @@ public class Driver {
     VerdictClient.Action action = fence -> act(number, slot, fence);
     return switch (op) {
       case "propose" -> client.propose(new Proposal(slot, args.get(1), text(args.get(2))));
+      case "claim" -> {
+        var result = client.claim(slot, args.stream().skip(2).map(Driver::text).toList(), text(args.get(1)));
+        yield word(result.won() ? "won" : "lost", result.name(), result.owner());
+      }
+      case "holder" -> word("value", client.holder(slot));
       case "chain" -> callChain(client.chain(slot), args);
       case "election" -> callElection(number, client.election(slot), timeout, args);
       case "read" -> client.read(slot);

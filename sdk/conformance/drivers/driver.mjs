@@ -106,6 +106,10 @@ function invoke(number, op, options, args) {
       return client.listPage(`${args[0]}`, options).then(page => [['retired', ...page.retired.map(({prefix}) => prefix)]]);
     case 'watch':
       return follow(client.watch(`${args[0]}`, {...options, cursor: `${args[1]}`, fromNow: args[2].length > 0}), `${args[3]}`);
+    case 'claim':
+      return client.claim(`${args[0]}`, args.slice(2).map(String), {...options, key: `${args[1]}`}).then(r => [[r.won ? 'won' : 'lost', r.name, r.owner]]);
+    case 'holder':
+      return client.holder(`${args[0]}`, options).then(Buffer.from);
     case 'chain':
       return callChain(client.chain(`${args[0]}`), options, args.slice(1));
     case 'election':

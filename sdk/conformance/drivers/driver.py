@@ -9,7 +9,7 @@ import uuid
 from concurrent.futures import CancelledError, ThreadPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from datetime import datetime, timedelta, timezone
-from typing import Any
+from typing import Any, cast
 
 import verdict
 
@@ -26,6 +26,11 @@ def say(number: str, *results: tuple[Any, ...]) -> None:
 def describe(result: object) -> tuple[Any, ...]:
     if isinstance(result, verdict.Decision):
         return "won" if result.won else "lost", result.value
+    if type(result).__name__ == "ClaimResult":  # which the package of 0.3.0 lacks
+        won, name, owner = cast(Any, result)
+        return "won" if won else "lost", name, owner
+    if isinstance(result, str):
+        return "value", result
     if type(result) is tuple:
         return result
     if isinstance(result, verdict.Listed):
@@ -152,6 +157,8 @@ async def call_election_async(number: str, election: "verdict.AsyncElection", ti
 def invoke(client: Any, number: str, op: str, timeout: float, args: list[bytes], action: object) -> Any:
     if op == "propose":
         return client.propose(args[0].decode(), args[1], key=args[2].decode(), timeout=timeout)
+    if op == "claim":
+        return client.claim(args[0].decode(), [name.decode() for name in args[2:]], key=args[1].decode(), timeout=timeout)
     if op == "chain":
         answer = call_chain(client.chain(args[0].decode()), timeout, *args[1:])
         return describe_chain(answer) if isinstance(client, verdict.Client) else describe_chain_async(answer)

@@ -33,7 +33,7 @@ export class ConflictError extends VerdictError {}
 /** A proposal was sent and not answered, and may win at any time. To find out, propose the same value with `key`. */
 export class OutcomeUnknownError extends VerdictError {
   constructor(readonly slot: string, readonly key: string, cause: Error) {
-    super(key ? `the outcome is unknown: ${cause.message}; propose the same value for "${slot}" again with this error's key`
+    super(key ? `the outcome is unknown: ${cause.message}; repeat the call for "${slot}" with this error's key`
       : `the action has not run, but the outcome of its claim is unknown: ${cause.message}; call again`, {cause}); // from `once`
   }
 }

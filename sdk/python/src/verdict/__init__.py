@@ -10,6 +10,7 @@ from ._election import AsyncElection, AsyncTerm, Election, Term
 from ._types import (
     Abandon,
     BeyondHead,
+    ClaimResult,
     Conflict,
     Decision,
     Denied,
@@ -47,6 +48,7 @@ __all__ = [
     "AsyncTerm",
     "BeyondHead",
     "Chain",
+    "ClaimResult",
     "Client",
     "Conflict",
     "Decision",

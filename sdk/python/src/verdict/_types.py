@@ -79,6 +79,17 @@ class Entry(NamedTuple):
     value: bytes
 
 
+class ClaimResult(NamedTuple):
+    """A claim has `won` all its names. Or else it holds none, and `name` is one that the claim of `owner` holds."""
+
+    won: bool
+    name: str
+    owner: str
+
+    def __bool__(self) -> bool:
+        raise TypeError("a loser gets a ClaimResult too; test its .won")
+
+
 class Leader(NamedTuple):
     """How an election stands. `term` is 0 before the first, and `held` is false once its holder has resigned or fallen silent."""
 
@@ -140,7 +151,7 @@ class OutcomeUnknown(VerdictError):
     def __str__(self) -> str:
         if not self.key:
             return f"the action has not run, but the outcome of its claim is unknown: {self.reason}; call again"
-        return f"the outcome is unknown: {self.reason}; propose the same value for {self.slot!r} again with this error's key"
+        return f"the outcome is unknown: {self.reason}; repeat the call for {self.slot!r} with this error's key"
 
 
 class Mismatch(VerdictError):

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -116,6 +118,35 @@ public final class VerdictClient implements AutoCloseable {
   /** Returns the election of a name. It has nothing to do with the slot or the chain of that name. */
   public Election election(String name) {
     return new Election(runs, name, timeout);
+  }
+
+  /**
+   * Takes up to 1,000 names for good, all or none. It loses only if another claim holds one. The names have nothing to do with slots.
+   * The same key, owner and set of names get the same answer again. An empty key stands for a fresh one.
+   * Throws Unavailable, or OutcomeUnknown, whose proposal has the key with which to claim again.
+   */
+  public ClaimResult claim(String owner, Collection<String> names, String key) {
+    var named = new Proposal(names.stream().findFirst().orElseThrow(() -> new Invalid("give at least one name")), Proposal.utf8(owner), key);
+    String list = names.stream().map(Proposal::checkName).map(Json::quote).collect(Collectors.joining(","));
+    byte[] body = ("{\"owner\":" + Json.quote(owner) + ",\"names\":[" + list + "]}").getBytes(UTF_8);
+    Limit limit = limit(timeout);
+    Reply reply = block(limit, limit.ask(new Request("POST", "/v1/claims", Map.of("Idempotency-Key", named.key()), body, 0)));
+    try {
+      return ClaimResult.in(reply);
+    } catch (VerdictException e) {
+      throw proposalError(e, named, reply.inDoubt() > 0);
+    }
+  }
+
+  /** Returns the owner of the claim that holds a name. Throws Undecided if the name is free, or Unavailable. */
+  public String holder(String name) {
+    var request = new Request("GET", path("/v1/claims/", Proposal.checkName(name)), Map.of("Verdict-Slot", nameHeader(name)), null, 0);
+    Limit limit = limit(timeout);
+    Reply reply = block(limit, limit.ask(request));
+    if (reply.response() == null && reply.error() == null) {
+      throw new Undecided(name);
+    }
+    return ClaimResult.in(reply).owner();
   }
 
   /** Offers text under a fresh key, and returns the slot's one decision. Throws OutcomeUnknown or Unavailable. */

@@ -79,7 +79,7 @@ public abstract sealed class VerdictException extends RuntimeException {
     private final Proposal proposal;
 
     OutcomeUnknown(Proposal proposal, Throwable cause) {
-      super("the outcome is unknown: %s; make the same proposal for \"%s\" again".formatted(cause.getMessage(), proposal.slot()), cause);
+      super("the outcome is unknown: %s; repeat the call for \"%s\" with the same key".formatted(cause.getMessage(), proposal.slot()), cause);
       this.proposal = proposal;
     }
 

@@ -1,0 +1,121 @@
+package claim
+
+import (
+	"testing"
+
+	"github.com/verdict-project/verdict/check/checktest"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
+)
+
+var scenarios = []scenario{{
+	name:    "rivals",
+	nodes:   [][]task{{"A:xy"}, {"B:xy"}},
+	budgets: map[string]int{"timer": 1},
+	goals:   []string{"A won", "A lost", "B won", "B lost", "a second attempt"},
+}, {
+	name:  "overlap",
+	nodes: [][]task{{"A:xy", "?x"}, {"B:yz"}},
+	goals: []string{"A won", "B won", "?x free", "?x won"},
+}, {
+	name:    "death",
+	nodes:   [][]task{{"A:xy", "A:xy"}, {"B:x"}},
+	budgets: map[string]int{"death": 1},
+	goals:   []string{"A won", "A lost", "a proposal wins late", "a second attempt"},
+}, {
+	name:  "copies",
+	nodes: [][]task{{"A:x"}, {"A:x"}, {"B:x"}},
+	goals: []string{"A won", "A lost"},
+}, {
+	name:    "retry",
+	before:  []task{"B:y"},
+	nodes:   [][]task{{"A:xy", "A:xy"}, {"C:x"}},
+	budgets: map[string]int{"crash": 1},
+	goals:   []string{"A lost", "C won"},
+}, {
+	name:    "seal-first",
+	nodes:   [][]task{{"A:xy", "A:xy"}, {"?x", "B:x"}},
+	closes:  "x",
+	budgets: map[string]int{"seal": 1},
+	goals:   []string{"A won", "A sealed", "B lost", "?x sealed", "?x won"},
+}, {
+	name:    "seal-late",
+	before:  []task{"D:xy"},
+	nodes:   [][]task{{"D:xy"}},
+	closes:  "x",
+	budgets: map[string]int{"seal": 1},
+	goals:   []string{"D won", "D sealed"},
+}, {
+	name:    "seal-last",
+	nodes:   [][]task{{"A:xy", "A:xy"}, {"B:y"}},
+	closes:  "y",
+	budgets: map[string]int{"seal": 1},
+	goals:   []string{"A won", "A lost", "A sealed"},
+}, {
+	name:    "retire",
+	nodes:   [][]task{{"A:xy"}, {"B:y", "C:x"}},
+	closes:  "y",
+	budgets: map[string]int{"retire": 1, "stale": 1},
+	goals:   []string{"A retired", "C won", "C lost", "C retired"},
+}, {
+	name:    "retire-late",
+	before:  []task{"D:xyz", "B:y"},
+	nodes:   [][]task{{"D:xyz", "C:x"}},
+	closes:  "z",
+	budgets: map[string]int{"retire": 1},
+	goals:   []string{"D lost", "C won", "C retired"},
+}, {
+	name:    "import",
+	before:  []task{"A:xy"},
+	nodes:   [][]task{{"A:xy"}},
+	closes:  "y",
+	budgets: map[string]int{"loss": 4, "seal": 1},
+	goals:   []string{"A won", "A retired"},
+}, {
+	name:    "restore",
+	before:  []task{"D:x", "A:xy"},
+	nodes:   [][]task{{"A:xy"}, {"B:x", "?x"}},
+	closes:  "x",
+	budgets: map[string]int{"loss": 3, "seal": 1},
+	goals:   []string{"A won", "A retired", "B won", "B lost"},
+}}
+
+func TestNoScheduleBreaksAPromiseOfAClaim(t *testing.T) {
+	for _, s := range scenarios {
+		t.Run(s.name, func(t *testing.T) {
+			if len(s.nodes) > 1 { // the others are small
+				heavy.Skip(t)
+			}
+			t.Parallel()
+			t.Log(checktest.Safe(t, s.system()))
+		})
+	}
+}
+
+// Each bug is built into the real source, and its scenario must then fail with the words given, as a regular expression.
+var plantedBugs = []struct{ name, file, right, wrong, scenario, words string }{
+	{"an open rival is passed", "names.go", "return s.Do(forced...)", "return found, nil", "rivals", "won by both"},
+	{"to yield is to lose", "claim.go", "case fate.Outcome == yielded:", "case fate.Outcome == yielded:\n\t\t\treturn Answer{Outcome: Lost}, nil", "death", "loses to no rival"},
+	{"everybody waits", "names.go", "id < lowest", "id != lowest", "rivals", "wait for each other"},
+	{"nobody waits", "names.go", "first == \"\" || first == awaited", "first != awaited || first == \"\"", "overlap", "the first claim yields"},
+	{"a refusal is not stored", "claim.go", "fate.Outcome = Lost\n", "fate.Outcome = Lost\n\t\t\treturn []chain.Slot{{State: chain.Decided, Value: fate.encode()}}, nil\n", "retry", "is now told"},
+	{"a reader leaves an open intent on a sealed name", "names.go", "mine != \"\" || ns[0].sealed", "mine != \"\"", "seal-first", "is called free|sealed before|won by both"},
+	{"an old intent wins after a seal", "claim.go", "all.open(true).look(s) //", "nil //", "seal-late", "sealed before the call"},
+	{"a sealed fate hides the holder", "claim.go", "case now.Outcome == Won:", "case now.Outcome == Won && refusal.Outcome == Lost:", "seal-last", "refused for no reason"},
+	{"a retired fate means free", "names.go", "n.unsure = found[i].State == chain.Gone", "n.unsure = false", "retire", "won by both|is called free"},
+	{"a loser releases nothing", "claim.go", "all.open(false).look(s)", "all[:0].look(s)", "retire-late", "retired for no reason"},
+	{"a winner writes no holders", "claim.go", "open.writeHolders(s)", "open[:0].writeHolders(s)", "restore", "held twice|is called free|won by both"},
+	{"a winner's retry trusts its fate", "claim.go", "n.stands != win", "n.stands.Outcome == Free", "restore", "held twice"},
+	{"a sealed name is taken on trust", "claim.go", "return !n.sealed })", "return true })", "restore", "held twice"},
+	{"a holder is told before it is written", "names.go", "held.writeHolders(s)", "held[:0].writeHolders(s)", "restore", "held twice|holds none"},
+	{"a former winner is told that it holds none", "claim.go", "all.heldBy(id) >= 0 || ", "", "import", "holds none"},
+}
+
+func TestTheSearchFindsEachPlantedBug(t *testing.T) {
+	heavy.Skip(t)
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			heavy.Plant(t, bug.file, bug.right, bug.wrong, "TestNoSchedule/^"+bug.scenario+"$", bug.words)
+		})
+	}
+}

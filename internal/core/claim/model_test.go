@@ -1,0 +1,373 @@
+package claim
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/internal/core/chain"
+)
+
+// The checker's model: some nodes that run this package, on slots that keep Verdict's promises. Each read or proposal is a
+// step of its own. A node may crash and begin its call again, or die, and the proposals that it has sent may then win at any
+// later time. A wait for a rival may end early. A retired slot may still give its old decision.
+//
+// The package's calls block. So at each step the model runs a node's call again from its start, with the results so far.
+
+// A task is a claim such as "A:xy", whose owner and key are A and whose names are x and y, or the question "?x".
+type task string
+
+func (t task) isClaim() bool { return t[0] != '?' }
+func (t task) names() string { return strings.TrimLeft(string(t[1:]), ":") }
+func (t task) claim() Claim {
+	return Claim{Key: string(t[:1]), Owner: string(t[:1]), Names: strings.Split(t.names(), "")}
+}
+
+type scenario struct {
+	name string
+	// These claims are made first, one by one. One whose owner is D dies before it proposes its fate.
+	before  []task
+	nodes   [][]task
+	closes  string // the name that may be sealed or retired
+	budgets map[string]int
+	goals   []string
+}
+
+// maxAttempts bounds the search: a claim that is always quicker than its rival can be made to yield for ever. Its node then dies.
+const maxAttempts = 3
+
+type world struct {
+	scenario *scenario       `check:"-"`
+	ids      map[task]string `check:"-"` // these never change
+
+	slots           map[string]string // the decisions, also those that are retired
+	sealed, retired string            // a name, if any
+	late            map[chain.Op]bool // the proposals that may still win
+	nodes           []node
+
+	began, hurried bool // a call has begun; a wait has ended early, or a claimant has died
+	lost           int  // slots, by a restore before the first call
+	answers        map[task]Answer
+	told           map[string]string // by name: its owner, or "nobody" for good
+}
+
+type node struct {
+	task    int  // how many it has ended
+	sealed  bool // when the call began, one of its names was sealed and not won, and no proposal was late
+	held    bool // when the question began, its name had been won
+	excused bool // when the call began, an unanswered claim may have had an intent whose fate is retired later
+	results []chain.Slot
+	ops     []chain.Op // that it waits for; a wait is {slot, waiting}
+	found   []chain.Slot
+	done    uint8 // the set of those that have a result in found
+}
+
+const waiting = "a wait"
+
+var errWaits = errors.New("no result yet")
+
+// replay gives a call its results so far, and notes what it asks for next.
+type replay struct {
+	results []chain.Slot
+	ops     []chain.Op
+}
+
+func (r *replay) Do(ops ...chain.Op) (found []chain.Slot, _ error) {
+	if r.ops == nil && len(ops) > len(r.results) {
+		r.ops = ops
+	}
+	if r.ops != nil {
+		return nil, errWaits
+	}
+	found, r.results = r.results[:len(ops)], r.results[len(ops):]
+	return found, nil
+}
+
+func (r *replay) Await(slot string) error {
+	_, err := r.Do(chain.Op{Slot: slot, Value: waiting})
+	return err
+}
+
+// direct carries out the claims from before the search.
+type direct struct {
+	*world
+	dies bool
+}
+
+func (d direct) Await(string) error { return nil }
+func (d direct) Do(ops ...chain.Op) (found []chain.Slot, _ error) {
+	for _, op := range ops {
+		if id, _ := attemptOf(op.Slot); id != "" && op.Value != "" && d.dies {
+			return nil, errWaits
+		}
+		found = append(found, d.carryOut(op))
+	}
+	return found, nil
+}
+
+func (s *scenario) system() *check.System {
+	budgets, ids := map[string]int{"crash": 0, "death": 0, "timer": 0, "seal": 0, "retire": 0, "stale": 0, "loss": 0}, map[task]string{}
+	maps.Copy(budgets, s.budgets)
+	for _, t := range slices.Concat(s.before, slices.Concat(s.nodes...)) {
+		if c := t.claim(); t.isClaim() {
+			ids[t] = idOf(c.Key, c.Owner, c.Names)
+		}
+	}
+	return &check.System{Name: s.name, Nodes: []string{"cluster"}, Budgets: budgets, Goals: s.goals, IgnoreCapacity: true, NewNode: func(int) check.Node {
+		w := &world{scenario: s, ids: ids, slots: map[string]string{}, late: map[chain.Op]bool{}, nodes: make([]node, len(s.nodes)),
+			answers: map[task]Answer{}, told: map[string]string{}, hurried: len(s.before) > 0}
+		for _, t := range s.before {
+			if a, err := t.claim().Settle(direct{w, t[0] == 'D'}); err == nil {
+				w.judgeClaim(t, a, false)
+			}
+		}
+		return w
+	}}
+}
+
+func (w *world) Receive(*check.Env, int, any) {}
+
+func (w *world) taskOf(i int) task {
+	if tasks := w.scenario.nodes[i]; w.nodes[i].task < len(tasks) {
+		return tasks[w.nodes[i].task]
+	}
+	return ""
+}
+
+// isAwaited reports whether an op waits for an attempt that is open, and that some node is at work on.
+func (w *world) isAwaited(op chain.Op) bool {
+	if op.Value != waiting || w.peek(op.Slot).State != chain.Undecided {
+		return false
+	}
+	id, _ := attemptOf(op.Slot)
+	for i := range w.nodes {
+		if w.ids[w.taskOf(i)] == id {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *world) Actions() (actions []check.Action) {
+	offer := func(budget, verb string, node, op int) {
+		actions = append(actions, check.Action{Name: fmt.Sprint(verb, " ", node, " ", op), Budget: budget})
+	}
+	for i, n := range w.nodes {
+		if n.ops == nil && w.taskOf(i) != "" {
+			offer("", "call", i, 0)
+		} else if n.ops != nil && i == 0 { // the scenarios give each part to the first node in turn
+			offer("crash", "crash", i, 0)
+			offer("death", "die", i, 0)
+		}
+		for j, op := range n.ops {
+			switch name, _ := chain.NameOf(op.Slot); {
+			case n.done&(1<<j) != 0:
+			case w.isAwaited(op):
+				offer("timer", "hurry", i, j)
+			case name == w.retired && w.slots[op.Slot] != "":
+				offer("stale", "stale", i, j)
+				fallthrough
+			default:
+				offer("", "do", i, j)
+			}
+		}
+	}
+	for j := range len(w.late) {
+		offer("", "late", 0, j)
+	}
+	for j := 0; j < len(w.slots) && !w.began; j++ {
+		offer("loss", "lose", 0, j)
+	}
+	offer("seal", "seal", 0, 0)
+	offer("retire", "retire", 0, 0)
+	return actions
+}
+
+func (w *world) Act(env *check.Env, action string) {
+	var verb string
+	var i, j int
+	if _, err := fmt.Sscan(action, &verb, &i, &j); err != nil {
+		panic(err)
+	}
+	switch n := &w.nodes[i]; verb {
+	case "seal":
+		w.sealed = w.scenario.closes
+	case "retire":
+		w.retired = w.scenario.closes
+	case "lose":
+		delete(w.slots, slices.Sorted(maps.Keys(w.slots))[j])
+		if w.lost++; w.lost > 1 { // then only this cluster's own answers bind it
+			clear(w.told)
+			clear(w.answers)
+		}
+	case "late":
+		w.carryOut(slices.SortedFunc(maps.Keys(w.late), func(a, b chain.Op) int { return strings.Compare(a.Slot+a.Value, b.Slot+b.Value) })[j])
+		env.Reach("a proposal wins late")
+	case "call":
+		w.began, n.sealed, n.held = true, w.sealed != "" && strings.Contains(w.taskOf(i).names(), w.sealed) && len(w.winners(w.sealed)) == 0 && len(w.late) == 0, !w.taskOf(i).isClaim() && len(w.winners(w.taskOf(i).names())) > 0
+		for t := range w.ids {
+			n.excused = n.excused || w.scenario.budgets["retire"] > 0 && strings.HasSuffix(string(t), w.scenario.closes) && cmp.Or(w.answers[t].Outcome, Retired) == Retired
+		}
+		w.run(env, i)
+	case "crash", "die":
+		for j, op := range n.ops {
+			if n.done&(1<<j) == 0 && op.Value != "" && op.Value != waiting {
+				w.late[op] = true
+			}
+		}
+		if *n = (node{task: n.task}); verb == "die" {
+			n.task, w.hurried = n.task+1, true
+		}
+	default:
+		if op := n.ops[j]; verb == "stale" {
+			n.found[j] = chain.Slot{State: chain.Decided, Value: w.slots[op.Slot]}
+		} else if op.Value != waiting {
+			n.found[j] = w.carryOut(op)
+		}
+		if w.hurried, n.done = w.hurried || verb == "hurry", n.done|1<<j; n.done == 1<<len(n.ops)-1 {
+			n.results = slices.Concat(n.results, n.found)
+			w.run(env, i)
+		}
+	}
+	maps.DeleteFunc(w.late, func(op chain.Op, _ bool) bool { return w.peek(op.Slot).State != chain.Undecided })
+	require(!slices.ContainsFunc(w.nodes, func(n node) bool { return n.ops != nil }) ||
+		slices.ContainsFunc(w.Actions(), func(a check.Action) bool { return a.Budget == "" }), "live claims wait for each other")
+}
+
+func (w *world) peek(slot string) chain.Slot {
+	switch name, _ := chain.NameOf(slot); {
+	case name == w.retired:
+		return chain.Slot{State: chain.Gone}
+	case w.slots[slot] != "":
+		return chain.Slot{State: chain.Decided, Value: w.slots[slot]}
+	case name == w.sealed:
+		return chain.Slot{State: chain.Void}
+	}
+	return chain.Slot{}
+}
+
+func (w *world) carryOut(op chain.Op) chain.Slot {
+	if op.Value != "" && w.peek(op.Slot).State == chain.Undecided {
+		require(chain.IsSlot(op.Slot), "an export would leave out %q", op.Slot)
+		w.slots[op.Slot] = op.Value
+		w.judgeSlots(op)
+	}
+	return w.peek(op.Slot)
+}
+
+// run takes a node's call as far as its results go. If it ends there, its answer is judged.
+func (w *world) run(env *check.Env, i int) {
+	n, t := &w.nodes[i], w.taskOf(i)
+	slots := &replay{results: n.results}
+	var a Answer
+	var err error
+	if t.isClaim() {
+		a, err = t.claim().Settle(slots)
+	} else {
+		a, err = Holder(slots, t.names())
+	}
+	if slots.ops != nil {
+		if id, attempt := attemptOf(slots.ops[len(slots.ops)-1].Slot); attempt < maxAttempts {
+			if id == w.ids[t] && attempt > 0 {
+				env.Reach("a second attempt")
+			}
+			n.ops, n.found, n.done = slots.ops, make([]chain.Slot, len(slots.ops)), 0
+			return
+		}
+		w.hurried = true
+	} else if require(err == nil, "a call fails: %v", err); t.isClaim() {
+		env.Reach(fmt.Sprintf("%c %s", t[0], a.Outcome))
+		require(!n.sealed || a.Outcome != Won || w.lost > 0, "%s has won a name that was sealed before the call", t)
+		w.judgeClaim(t, a, n.excused)
+	} else {
+		env.Reach(fmt.Sprintf("%s %s", t, cmp.Or(a.Outcome, "free")))
+		w.judgeHolder(a, n)
+	}
+	*n = node{task: n.task + 1}
+}
+
+// The promises, which are judged by what the slots really hold, and by all earlier answers.
+
+func require(kept bool, format string, args ...any) {
+	if !kept {
+		panic(fmt.Sprintf(format, args...))
+	}
+}
+
+// winners returns the owners of the claims that have the name, and an attempt that has won.
+func (w *world) winners(name string) (owners []string) {
+	for t, id := range w.ids {
+		for slot, value := range w.slots {
+			if strings.Contains(slot, id) && strings.Contains(value, `"won"`) && strings.Contains(t.names(), name) {
+				owners = append(owners, string(t[:1]))
+			}
+		}
+	}
+	slices.Sort(owners)
+	return slices.Compact(owners)
+}
+
+func (w *world) judgeSlots(latest chain.Op) {
+	if id, _ := attemptOf(latest.Slot); id != "" && strings.Contains(latest.Value, string(yielded)) && !w.hurried && w.sealed == "" {
+		require(id != slices.Min(slices.Collect(maps.Values(w.ids))), "the first claim yields, though no wait has ended early")
+	}
+	for t := range w.ids {
+		for _, name := range t.claim().Names {
+			owners := w.winners(name)
+			require(len(owners) < 2 || w.lost > 1, "%s is won by both of %v", name, owners)
+			require(len(owners) == 0 || w.lost > 1 || w.told[name] != "nobody", "%s is won after it was called sealed", name)
+			refused := w.answers[t].Outcome == Lost || w.answers[t].Outcome == Sealed
+			require(!refused || w.lost > 1 || !slices.Contains(owners, string(t[:1])), "%s was refused, and has won", t)
+		}
+	}
+}
+
+func (w *world) tell(name, owner string) {
+	require(cmp.Or(w.told[name], owner) == owner, "%s is held twice: by %s, and by %s", name, w.told[name], owner)
+	require(w.lost > 0 || strings.Join(w.winners(name), "") == strings.TrimSuffix(owner, "nobody"), "%s is said to be held by %s, who has not won it", name, owner)
+	w.told[name] = owner
+}
+
+func (w *world) judgeClaim(t task, a Answer, excused bool) {
+	switch a.Outcome {
+	case Won:
+		for _, name := range t.claim().Names {
+			w.tell(name, string(t[:1]))
+		}
+	case Lost:
+		require(a.Owner != "" && a.Owner != string(t[:1]) && strings.Contains(t.names(), a.Name), "%s loses to no rival", t)
+		w.tell(a.Name, a.Owner)
+	case Sealed:
+		require(a.Name == w.sealed && (w.lost > 1 || len(w.winners(a.Name)) == 0), "%s is refused for no reason", t)
+	default:
+		require(w.lost > 1 || w.retired != "" && (excused || strings.Contains(t.names(), w.retired)), "%s is called %s for no reason", t, a.Outcome)
+		w.answers[t] = cmp.Or(w.answers[t], a)
+		return
+	}
+	for _, name := range t.claim().Names {
+		require(a.Outcome == Won || w.told[name] != string(t[:1]) && !strings.Contains(w.slots[holderSlot(name)], w.ids[t]), "%s is told that it holds none, and holds %s", t, name)
+	}
+	if first := w.answers[t]; first.Outcome != Retired {
+		require(cmp.Or(first, a) == a, "%s was told %v, and is now told %v", t, first, a)
+	}
+	w.answers[t] = a
+	w.judgeSlots(chain.Op{})
+}
+
+func (w *world) judgeHolder(a Answer, n *node) {
+	switch a.Outcome {
+	case Won:
+		w.tell(a.Name, a.Owner)
+	case Sealed:
+		w.tell(a.Name, "nobody")
+	case Free:
+		require(!n.sealed, "%s is called free, and was sealed", a.Name)
+		require(!n.held || w.lost > 1, "%s is called free, and had been won", a.Name)
+	default:
+		require(a.Name == w.retired || w.retired != "" && n.excused, "%s is called %s for no reason", a.Name, a.Outcome)
+	}
+}
