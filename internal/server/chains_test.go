@@ -27,5 +27,7 @@ func TestNothingOfAChainIsProposedWhileANodeMaySendItToAnotherGroup(t *testing.T
 	eventually(t, "it has its map", func() bool { return a.askInHTTP1("POST", "/v1/import", "[]").StatusCode == http.StatusOK })
 	a.askInHTTP1("POST", "/v1/chains/c", "v").has("there are no chains yet")
 	a.askInHTTP1("POST", "/v1/leaders/c?holder=me&lease=1s", "").has("there are no elections yet")
+	a.askInHTTP1("POST", "/v1/claims", `{"owner": "me", "names": ["c"]}`).has("there are no claims yet")
+	a.askInHTTP1("POST", "/v1/import", `[{"slot": "c\u001fc", "value": "v", "key": "chain"}]`).has("of a claim")
 	a.askInHTTP1("POST", "/v1/import", `[{"slot": "c\u001fk`+strings.Repeat("0", 32)+`", "value": "v", "key": "chain"}]`).has("is one of a chain")
 }

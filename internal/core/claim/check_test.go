@@ -3,7 +3,9 @@ package claim
 import (
 	"testing"
 
+	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/checktest"
+	"github.com/verdict-project/verdict/check/search"
 	"github.com/verdict-project/verdict/internal/lab/heavy"
 )
 
@@ -86,7 +88,12 @@ func TestNoScheduleBreaksAPromiseOfAClaim(t *testing.T) {
 				heavy.Skip(t)
 			}
 			t.Parallel()
-			t.Log(checktest.Safe(t, s.system()))
+			// The system is one node, so the other methods only take time. A failure is searched for again, for its trace.
+			report, err := search.Exhaustive(t.Context(), s.system(), search.Options{})
+			if err != nil || report.Outcome != check.Safe {
+				report = checktest.Safe(t, s.system())
+			}
+			t.Log(report)
 		})
 	}
 }

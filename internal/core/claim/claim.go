@@ -75,6 +75,8 @@ func (c Claim) Settle(s Slots) (Answer, error) {
 		case fate.Outcome == yielded:
 		case fate.Outcome == Won:
 			return c.confirm(s, all, fate)
+		case !slices.ContainsFunc(all, func(n *name) bool { return n.stands.Claim != win.Claim }): // a restore has lost only its fate
+			return c.confirm(s, all, all[0].stands)
 		case found[0].State == chain.Gone:
 			return Answer{Outcome: Retired, Name: last}, nil
 		case found[0].State == chain.Void: // so the last name is sealed, and gives every copy the same answer

@@ -52,6 +52,7 @@ type world struct {
 	began, hurried bool // a call has begun; a wait has ended early, or a claimant has died
 	lost           int  // slots, by a restore before the first call
 	answers        map[task]Answer
+	settled        map[task]bool     // it was answered before the retirement
 	told           map[string]string // by name: its owner, or "nobody" for good
 }
 
@@ -119,7 +120,7 @@ func (s *scenario) system() *check.System {
 	}
 	return &check.System{Name: s.name, Nodes: []string{"cluster"}, Budgets: budgets, Goals: s.goals, IgnoreCapacity: true, NewNode: func(int) check.Node {
 		w := &world{scenario: s, ids: ids, slots: map[string]string{}, late: map[chain.Op]bool{}, nodes: make([]node, len(s.nodes)),
-			answers: map[task]Answer{}, told: map[string]string{}, hurried: len(s.before) > 0}
+			answers: map[task]Answer{}, settled: map[task]bool{}, told: map[string]string{}, hurried: len(s.before) > 0}
 		for _, t := range s.before {
 			if a, err := t.claim().Settle(direct{w, t[0] == 'D'}); err == nil {
 				w.judgeClaim(t, a, false)
@@ -210,7 +211,7 @@ func (w *world) Act(env *check.Env, action string) {
 	case "call":
 		w.began, n.sealed, n.held = true, w.sealed != "" && strings.Contains(w.taskOf(i).names(), w.sealed) && len(w.winners(w.sealed)) == 0 && len(w.late) == 0, !w.taskOf(i).isClaim() && len(w.winners(w.taskOf(i).names())) > 0
 		for t := range w.ids {
-			n.excused = n.excused || w.scenario.budgets["retire"] > 0 && strings.HasSuffix(string(t), w.scenario.closes) && cmp.Or(w.answers[t].Outcome, Retired) == Retired
+			n.excused = n.excused || w.scenario.budgets["retire"] > 0 && strings.HasSuffix(string(t), w.scenario.closes) && !w.settled[t]
 		}
 		w.run(env, i)
 	case "crash", "die":
@@ -354,7 +355,7 @@ func (w *world) judgeClaim(t task, a Answer, excused bool) {
 	if first := w.answers[t]; first.Outcome != Retired {
 		require(cmp.Or(first, a) == a, "%s was told %v, and is now told %v", t, first, a)
 	}
-	w.answers[t] = a
+	w.answers[t], w.settled[t] = a, w.settled[t] || w.retired == ""
 	w.judgeSlots(chain.Op{})
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/verdict-project/verdict/client"
@@ -24,20 +25,8 @@ func (w *world) useChain(ctx context.Context) (judge func()) {
 	w.result.Faults["chain"]++
 	record, runs := chaos.NewChainRecord(), chaos.NewOnceRecord(10*(w.setup.Latency+w.setup.Sync))
 	terms := chaos.NewLeaderRecord()
-	through := func(patience time.Duration, machines []*machine, do func(context.Context, *client.Client)) {
-		var addresses []string
-		for _, m := range machines {
-			addresses = append(addresses, m.address())
-		}
-		c, err := client.New(addresses, client.WithCluster(w.founding.Cluster.String()))
-		check(err)
-		defer c.Close()
-		limited, cancel := context.WithTimeout(context.Background(), patience)
-		defer cancel()
-		do(limited, c)
-	}
 	call := func() {
-		through(pick(r, 20*(w.setup.Latency+w.setup.Sync), 3*time.Second, 3*time.Second), []*machine{pick(r, w.members()...)}, func(ctx context.Context, c *client.Client) {
+		w.through(pick(r, 20*(w.setup.Latency+w.setup.Sync), 3*time.Second, 3*time.Second), []*machine{pick(r, w.members()...)}, func(ctx context.Context, c *client.Client) {
 			if kind := r.IntN(60); kind == 0 {
 				record.Trim(ctx, c.Chain(chainName))
 			} else if kind < 30 {
@@ -49,22 +38,41 @@ func (w *world) useChain(ctx context.Context) (judge func()) {
 			}
 		})
 	}
+	w.callInBursts(ctx, r, 40, call)
+	return func() {
+		judged := make(chan history.Findings)
+		w.clients.spawn(func() {
+			w.through(time.Minute, w.members(), func(ctx context.Context, c *client.Client) { judged <- record.Judge(ctx, c.Chain(chainName)) })
+			w.through(5*time.Minute, w.members(), func(ctx context.Context, c *client.Client) { judged <- runs.Judge(ctx, c) })
+		})
+		w.findings.Add(<-judged)
+		w.findings.Add(<-judged)
+		w.findings.Add(terms.Findings())
+	}
+}
+
+// through gives do a new client of some machines.
+func (w *world) through(patience time.Duration, machines []*machine, do func(context.Context, *client.Client)) {
+	var addresses []string
+	for _, m := range machines {
+		addresses = append(addresses, m.address())
+	}
+	c, err := client.New(addresses, client.WithCluster(w.founding.Cluster.String()))
+	check(err)
+	defer c.Close()
+	limited, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	do(limited, c)
+}
+
+// callInBursts makes some calls about once a second, so close together that they race.
+func (w *world) callInBursts(ctx context.Context, r *rand.Rand, most int, call func()) {
 	w.clients.spawn(func() {
-		for bursts := 0; bursts < 40 && sleep.For(ctx, time.Duration(r.ExpFloat64()*float64(time.Second))); bursts++ {
+		for bursts := 0; bursts < most && sleep.For(ctx, time.Duration(r.ExpFloat64()*float64(time.Second))); bursts++ {
 			for range 1 + r.IntN(9) {
 				w.call(call)
 				time.Sleep(time.Duration(r.Int64N(int64(4 * (w.setup.Latency + w.setup.Sync)))))
 			}
 		}
 	})
-	return func() {
-		judged := make(chan history.Findings)
-		w.clients.spawn(func() {
-			through(time.Minute, w.members(), func(ctx context.Context, c *client.Client) { judged <- record.Judge(ctx, c.Chain(chainName)) })
-			through(5*time.Minute, w.members(), func(ctx context.Context, c *client.Client) { judged <- runs.Judge(ctx, c) })
-		})
-		w.findings.Add(<-judged)
-		w.findings.Add(<-judged)
-		w.findings.Add(terms.Findings())
-	}
 }

@@ -256,7 +256,7 @@ func (w *world) run() {
 	defer stop()
 	w.clients.spawn(func() { w.trickle(ctx) })
 	judgeFeed := w.consume()
-	judgeChain := w.useChain(ctx)
+	judgeChain, judgeClaims := w.useChain(ctx), w.useClaims(ctx)
 	restore := w.backUp(ctx)
 	for _, round := range rounds {
 		if !w.play(round) {
@@ -269,6 +269,7 @@ func (w *world) run() {
 	w.checkTallies()
 	judgeFeed()
 	judgeChain()
+	judgeClaims()
 	if converged := w.converge(); converged && w.finale != nil {
 		w.finale()
 	} else if converged {

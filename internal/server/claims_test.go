@@ -1,0 +1,106 @@
+package server_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
+)
+
+func (m *member) postClaim(target, body string, headers ...string) answer {
+	m.t.Helper()
+	return m.ask(head("POST", "/v1/claims"+target, append(headers, fmt.Sprint("Content-Length: ", len(body)))...) + body)
+}
+
+// claim has the owner as its key.
+func (m *member) claim(owner string, names ...string) answer {
+	m.t.Helper()
+	body, _ := json.Marshal(map[string]any{"owner": owner, "names": names})
+	return m.postClaim("", string(body), "Idempotency-Key: "+owner)
+}
+
+func wonBy(owner string) string { return fmt.Sprintf(`{"won":true,"owner":%q}`+"\n", owner) }
+
+func lostTo(name, owner string) string {
+	return fmt.Sprintf(`{"won":false,"name":%q,"owner":%q}`+"\n", name, owner)
+}
+
+func TestAClaimGetsTheSameAnswerAtEveryNodeAndALosersNamesStayFree(t *testing.T) {
+	t.Parallel()
+	a, b, c := startCluster(t)
+	for _, m := range []*member{a, b, c} {
+		m.claim("A", "y", "z").is(201, wonBy("A"))
+		m.claim("B", "w", "x", "y").is(200, lostTo("y", "A"))
+		m.claim("C", "w").is(201, wonBy("C"))
+		m.get("/v1/claims/x").isProblem(404, "undecided")
+		m.get("/v1/claims/y").is(200, `{"name":"y","owner":"A"}`+"\n")
+	}
+	a.claim("A", "z", "y", "z").is(201, wonBy("A"))
+	a.claim("A", "x", "y", "z").is(200, lostTo("y", "A"))
+	a.postClaim("", `{"owner":"A","names":["y","z"]}`).is(200, lostTo("y", "A"))
+	a.read("y").isProblem(404, "undecided")
+	a.get("/v1/chains/y").isProblem(404, "undecided")
+	a.ask(put("/v1/slots/x%1Fc", "forged")).isProblem(400, "bad-name")
+}
+
+func TestAClaimIsRefusedUnlessItsMeaningIsClear(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	for _, body := range []string{``, `null`, `{"names":["x"]}`, `{"owner":"o"}`, `{"owner":"o","names":"x"}`, `{"owner":"o","names":["x",""]}`, `{"owner":"o","names":["x",null]}`,
+		`{"owner":"o","names":["x","y\u001fc"]}`, `{"owner":"o","names":["x","\ud800"]}`, `{"owner":"o","names":["x"],"key":"k"}`, `{"owner":"o","names":["x"],"names":["y"]}`,
+		`{"owner":"o\n","names":["x"]}`, `{"owner":"o","names":["x"` + strings.Repeat(`,"y"`, 1000) + `]}`} {
+		a.postClaim("", body).isProblem(400, "bad-request")
+	}
+	const sound = `{"owner":"o","names":["x"]}`
+	a.postClaim("?key=k", sound).isProblem(400, "bad-request")
+	a.postClaim("", sound, "If-None-Match: *").isProblem(400, "bad-request")
+	a.postClaim("", sound, "X-Idempotency-Key: k").isProblem(400, "bad-key")
+	a.postClaim("", sound, "Idempotency-Key: "+strings.Repeat("k", 129)).isProblem(400, "bad-key")
+	a.postClaim("/x", sound).isProblem(405, "wrong-method")
+	a.get("/v1/claims").isProblem(405, "wrong-method")
+	a.get("/v1/claims/").isProblem(400, "bad-name")
+	a.get("/v1/claims/x").isProblem(404, "undecided")
+}
+
+func TestAClaimKeepsToRightsIdentitiesAndRates(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	as := func(name string, rights access.Rights) *member {
+		return l.members[0].as(l.token(name, rights, tomorrow))
+	}
+	owner, rival := as("owner", access.Rights{Propose: []string{"m/"}}), as("rival", access.Rights{Propose: []string{""}})
+	reader, slow := as("reader", access.Rights{Read: []string{"m/"}}), as("slow", access.Rights{Propose: []string{""}, Rate: 1})
+	l.start()
+	owner.claim("A", "m/1", "other").isProblem(403, "forbidden")
+	owner.claim("A", "other", "m/1").isProblem(403, "forbidden")
+	reader.claim("A", "m/1").isProblem(403, "forbidden")
+	reader.get("/v1/claims/other").isProblem(403, "forbidden")
+	reader.get("/v1/claims/m/1").isProblem(404, "undecided")
+	owner.claim("A", "m/1", "m/2").is(201, wonBy("A"))
+	rival.claim("A", "m/1", "m/2").is(200, lostTo("m/1", "A"))
+	reader.get("/v1/claims/m/1").has(`"owner":"A"`)
+
+	slow.claim("S", strings.Split(strings.Repeat("s", 200), "")...).is(201, wonBy("S"))
+	slow.claim("T", "t").isProblem(429, "overloaded")
+}
+
+func TestASealKeepsHoldersAndARetirementTakesOnlyItsOwnNames(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	order := func(what string) {
+		eventually(t, "the order has ended", func() bool { return a.order("/v1/books/"+what+"?prefix=day/", "").says(`"receipt"`) })
+	}
+	a.claim("A", "a", "day/1").is(201, wonBy("A"))
+	order("seal")
+	b.claim("A", "a", "day/1").is(201, wonBy("A"))
+	b.claim("B", "b", "day/1").is(200, lostTo("day/1", "A"))
+	b.claim("B", "b", "day/2").isProblem(410, "sealed")
+	b.claim("B", "day/2", "z").isProblem(410, "sealed")
+	b.get("/v1/claims/day/2").isProblem(410, "sealed")
+	order("retire")
+	eventually(t, "it is retired", func() bool { return b.claim("A", "a", "day/1").says("problem:retired") })
+	b.claim("C", "a").is(200, lostTo("a", "A"))
+	b.claim("C", "b", "z").is(201, wonBy("C"))
+}
