@@ -173,6 +173,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [`Idempotency-Key` middleware](idempotency-middleware.md) | Every way in which a handler can end is stored as a result, so none runs it again | |
 | [`once` in the server](once-in-the-server.md) | The nodes run the state machine on the old layout, and a client has one heartbeat that lists its open runs | A connection for each call will do, as it does for chains. |
 | [Leaders](leaders.md) | An election is a chain, and a campaign beats before it appends, so a holder is told before a rival wins | One heartbeat for each client will do, as it does for `once`. |
+| [Claims](claims.md) | Intents on all names at once point to one fate, an attempt that yields goes on with the next, and each name gets its own holder | A short wait for a rival will do. |
 | [Chains](chains.md) | A batch is proposed only once the keys before it have records, so a retry costs two reads: 7,700 appends a second from forty callers | A scenario that has a gap makes the search meet it. |
 | [Doing something once](doing-something-once.md) | A run's result and its takeover compete for one slot, so a superseded owner can record nothing | none recorded |
 | [A pod holds one key](a-pod-holds-one-key.md) | A ReplicaSet for each node: one Secret in a pod, not seven | An `emptyDir` lasts long enough for the lasting counter. |

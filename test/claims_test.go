@@ -23,6 +23,7 @@ import (
 // Two payouts of 40 invoices share 20. In every fifth race a node that serves one of them is killed, and in every fiftieth all are.
 func TestOfTwoPayoutsExactlyOneWinsThroughKills(t *testing.T) {
 	heavy.Skip(t)
+	t.Parallel()
 	s, record := startSite(t, local.Config{Groups: 10}), chaos.NewClaimRecord()
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()

@@ -73,6 +73,12 @@ var scenarios = []scenario{{
 	budgets: map[string]int{"loss": 4, "seal": 1},
 	goals:   []string{"A won", "A retired"},
 }, {
+	name:    "reader",
+	before:  []task{"A:x"},
+	nodes:   [][]task{{"A:x"}, {"B:x"}, {"?x"}},
+	budgets: map[string]int{"loss": 2},
+	goals:   []string{"A retired", "B retired", "?x won"},
+}, {
 	name:    "restore",
 	before:  []task{"D:x", "A:xy"},
 	nodes:   [][]task{{"A:xy"}, {"B:x", "?x"}},
@@ -87,11 +93,15 @@ func TestNoScheduleBreaksAPromiseOfAClaim(t *testing.T) {
 			if len(s.nodes) > 1 { // the others are small
 				heavy.Skip(t)
 			}
+			if testing.Short() && len(s.before) == 0 {
+				t.Skip("it takes minutes under the race detector")
+			}
 			t.Parallel()
-			// The system is one node, so the other methods only take time. A failure is searched for again, for its trace.
+			// The system is one node, so the other methods only take time.
 			report, err := search.Exhaustive(t.Context(), s.system(), search.Options{})
 			if err != nil || report.Outcome != check.Safe {
-				report = checktest.Safe(t, s.system())
+				t.Error(search.Exhaustive(t.Context(), s.system(), search.Options{Workers: 1})) // which finds the same violation each time
+				checktest.Safe(t, s.system())                                                   // for a trace
 			}
 			t.Log(report)
 		})
@@ -110,11 +120,11 @@ var plantedBugs = []struct{ name, file, right, wrong, scenario, words string }{
 	{"a sealed fate hides the holder", "claim.go", "case now.Outcome == Won:", "case now.Outcome == Won && refusal.Outcome == Lost:", "seal-last", "refused for no reason"},
 	{"a retired fate means free", "names.go", "n.unsure = found[i].State == chain.Gone", "n.unsure = false", "retire", "won by both|is called free"},
 	{"a loser releases nothing", "claim.go", "all.open(false).look(s)", "all[:0].look(s)", "retire-late", "retired for no reason"},
-	{"a winner writes no holders", "claim.go", "open.writeHolders(s)", "open[:0].writeHolders(s)", "restore", "held twice|is called free|won by both"},
+	{"a winner writes no holders", "claim.go", "open.writeHolders(s)", "open[:0].writeHolders(s)", "restore", "held twice|is called free|won by both|refused for no reason"},
 	{"a winner's retry trusts its fate", "claim.go", "n.stands != win", "n.stands.Outcome == Free", "restore", "held twice"},
 	{"a sealed name is taken on trust", "claim.go", "return !n.sealed })", "return true })", "restore", "held twice"},
-	{"a holder is told before it is written", "names.go", "held.writeHolders(s)", "held[:0].writeHolders(s)", "restore", "held twice|holds none"},
-	{"a former winner is told that it holds none", "claim.go", "all.heldBy(id) >= 0 || ", "", "import", "holds none"},
+	{"a holder is told before it is written", "names.go", "held.writeHolders(s)", "held[:0].writeHolders(s)", "reader", "held twice"},
+	{"a former winner is told that it holds none", "claim.go", "all.heldBy(id) >= 0 || ", "", "import", "holds none|loses to no rival"},
 }
 
 func TestTheSearchFindsEachPlantedBug(t *testing.T) {

@@ -155,7 +155,9 @@ func (w *world) isAwaited(op chain.Op) bool {
 
 func (w *world) Actions() (actions []check.Action) {
 	offer := func(budget, verb string, node, op int) {
-		actions = append(actions, check.Action{Name: fmt.Sprint(verb, " ", node, " ", op), Budget: budget})
+		if budget == "" || w.scenario.budgets[budget] > 0 {
+			actions = append(actions, check.Action{Name: fmt.Sprint(verb, " ", node, " ", op), Budget: budget})
+		}
 	}
 	for i, n := range w.nodes {
 		if n.ops == nil && w.taskOf(i) != "" {
@@ -183,8 +185,10 @@ func (w *world) Actions() (actions []check.Action) {
 	for j := 0; j < len(w.slots) && !w.began; j++ {
 		offer("loss", "lose", 0, j)
 	}
-	offer("seal", "seal", 0, 0)
-	offer("retire", "retire", 0, 0)
+	if w.scenario.closes != "" && (!w.began || w.lost == 0) { // a restore applies its seals before any call
+		offer("seal", "seal", 0, 0)
+		offer("retire", "retire", 0, 0)
+	}
 	return actions
 }
 
@@ -229,10 +233,8 @@ func (w *world) Act(env *check.Env, action string) {
 		} else if op.Value != waiting {
 			n.found[j] = w.carryOut(op)
 		}
-		if w.hurried, n.done = w.hurried || verb == "hurry", n.done|1<<j; n.done == 1<<len(n.ops)-1 {
-			n.results = slices.Concat(n.results, n.found)
-			w.run(env, i)
-		}
+		w.hurried, n.done = w.hurried || verb == "hurry", n.done|1<<j
+		w.goOn(env, i)
 	}
 	maps.DeleteFunc(w.late, func(op chain.Op, _ bool) bool { return w.peek(op.Slot).State != chain.Undecided })
 	require(!slices.ContainsFunc(w.nodes, func(n node) bool { return n.ops != nil }) ||
@@ -260,6 +262,14 @@ func (w *world) carryOut(op chain.Op) chain.Slot {
 	return w.peek(op.Slot)
 }
 
+// goOn runs a node whose ops all have results.
+func (w *world) goOn(env *check.Env, i int) {
+	if n := &w.nodes[i]; n.done == 1<<len(n.ops)-1 {
+		n.results = slices.Concat(n.results, n.found)
+		w.run(env, i)
+	}
+}
+
 // run takes a node's call as far as its results go. If it ends there, its answer is judged.
 func (w *world) run(env *check.Env, i int) {
 	n, t := &w.nodes[i], w.taskOf(i)
@@ -277,6 +287,12 @@ func (w *world) run(env *check.Env, i int) {
 				env.Reach("a second attempt")
 			}
 			n.ops, n.found, n.done = slots.ops, make([]chain.Slot, len(slots.ops)), 0
+			for j, op := range n.ops {
+				if name, _ := chain.NameOf(op.Slot); w.peek(op.Slot).State != chain.Undecided && (name != w.scenario.closes || w.scenario.budgets["retire"] == 0) {
+					n.found[j], n.done = w.peek(op.Slot), n.done|1<<j // it would find the same at any later time
+				}
+			}
+			w.goOn(env, i)
 			return
 		}
 		w.hurried = true
