@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"slices"
 	"time"
@@ -46,7 +47,7 @@ func (g *gate) callClaim(ctx context.Context, call stream.ClaimCall) (answer str
 		var got claim.Answer
 		var err error
 		if slots := g.node.ClaimSlots(ctx); req.Propose {
-			got, err = claim.Claim{Key: call.Key, Owner: call.Owner, Identity: req.Proposal.Owner, Names: call.Names}.Settle(slots)
+			got, err = claim.Claim{Key: call.Key, Owner: call.Owner, Identity: req.Proposal.Owner, Names: call.Names, SHA256: sha256.Sum256}.Settle(slots)
 		} else {
 			got, err = claim.Holder(slots, req.Slot)
 		}

@@ -40,6 +40,7 @@ type Claim struct {
 	Key, Owner string
 	Identity   string // which is empty without TLS
 	Names      []string
+	SHA256     func([]byte) [32]byte // which the core may not import
 }
 
 // Answer is an Outcome, the Name that has caused a refusal, and the Owner of the claim that holds it.
@@ -52,7 +53,7 @@ type Answer struct {
 func (c Claim) Settle(s Slots) (Answer, error) {
 	sorted := slices.Compact(slices.Sorted(slices.Values(c.Names)))
 	all, last := namesOf(sorted...), sorted[len(sorted)-1]
-	win := record{Outcome: Won, Claim: idOf(c.Key, c.Owner, sorted), Owner: c.Owner, Identity: c.Identity}
+	win := record{Outcome: Won, Claim: c.id(sorted), Owner: c.Owner, Identity: c.Identity}
 	for attempt := uint32(0); ; attempt++ {
 		slot := fateSlot(last, win.Claim, attempt)
 		if attempt > 0 { // so that a retry passes its old attempts without reading every name
@@ -81,7 +82,7 @@ func (c Claim) Settle(s Slots) (Answer, error) {
 			return Answer{Outcome: Retired, Name: last}, nil
 		case found[0].State == chain.Void: // so the last name is sealed, and gives every copy the same answer
 			return all.refuse(s, win.Claim, Answer{Outcome: Sealed, Name: last})
-		case uint(fate.Name) >= uint(len(all)):
+		case fate.Name >= len(all):
 			return Answer{}, ErrDamaged
 		default:
 			return all.refuse(s, win.Claim, Answer{Outcome: fate.Outcome, Name: sorted[fate.Name]})

@@ -1,10 +1,7 @@
 package claim
 
 import (
-	"crypto/sha256"
-	"encoding/json"
 	"fmt"
-	"strconv"
 	"strings"
 
 	"github.com/verdict-project/verdict/internal/core/chain"
@@ -35,35 +32,36 @@ var yield = record{Outcome: yielded}.encode()
 
 // record is the value of a fate, or of a holder.
 type record struct {
-	Outcome  Outcome `json:"outcome"`
-	Claim    string  `json:"claim,omitzero"` // the holder's id
-	Owner    string  `json:"owner,omitzero"`
-	Identity string  `json:"identity,omitzero"`
-	Name     int     `json:"name,omitzero"` // in a refusal: which of the sorted names has caused it
+	Outcome                Outcome
+	Claim, Owner, Identity string // of a win; Claim is its id
+	Name                   int    // of a refusal: which of the sorted names has caused it
 }
 
 func (r record) encode() string {
-	text, _ := json.Marshal(r) // strings and numbers always encode
-	return string(text)
+	text := wire.AppendString(wire.AppendString(nil, string(r.Outcome)), r.Claim)
+	return string(wire.AppendUint(wire.AppendString(wire.AppendString(text, r.Owner), r.Identity), uint64(r.Name)))
 }
 
 // recordIn returns what the slot of a fate or a holder says. Its Outcome is Free if the slot is undecided.
-func recordIn(slot chain.Slot) (r record, _ error) {
+func recordIn(slot chain.Slot) (record, error) {
 	if slot.State != chain.Decided {
 		return record{Outcome: [...]Outcome{chain.Void: Sealed, chain.Gone: Retired}[slot.State]}, nil
-	} else if json.Unmarshal([]byte(slot.Value), &r) != nil || r.Outcome == Free {
+	}
+	from := wire.NewSharingReader([]byte(slot.Value), slot.Value)
+	r := record{Outcome(from.Text()), from.Text(), from.Text(), from.Text(), int(from.UpTo(MaxNames))}
+	if from.Finish() != nil || r.Outcome == Free {
 		return r, ErrDamaged
 	}
 	return r, nil
 }
 
-// idOf needs the names sorted.
-func idOf(key, owner string, names []string) string {
-	text := wire.AppendString(wire.AppendString(nil, key), owner)
+// id needs the claim's names sorted, and each once.
+func (c Claim) id(names []string) string {
+	text := wire.AppendString(wire.AppendString(nil, c.Key), c.Owner)
 	for _, name := range names {
 		text = wire.AppendString(text, name)
 	}
-	hash := sha256.Sum256(text)
+	hash := c.SHA256(text)
 	return fmt.Sprintf("%x", hash[:chain.KeyBytes])
 }
 
@@ -77,12 +75,10 @@ func fateSlot(last, id string, attempt uint32) string {
 	return fmt.Sprintf("%s%s%s%08x", last, chain.ClaimTag, id, attempt)
 }
 
-// attemptOf is the inverse of fateSlot. The id is empty for any other slot.
-func attemptOf(slot string) (id string, attempt uint32) {
-	_, digits, _ := strings.Cut(slot, chain.ClaimTag)
-	if len(digits) != 2*chain.KeyBytes+8 || !chain.IsSlot(slot) {
-		return "", 0
+// idIn returns the id in the name of a fate's slot, or "" for any other slot.
+func idIn(slot string) string {
+	if _, digits, _ := strings.Cut(slot, chain.ClaimTag); len(digits) == 2*chain.KeyBytes+8 && chain.IsSlot(slot) {
+		return digits[:2*chain.KeyBytes]
 	}
-	number, _ := strconv.ParseUint(digits[2*chain.KeyBytes:], 16, 32) // IsSlot has checked them
-	return digits[:2*chain.KeyBytes], uint32(number)
+	return ""
 }

@@ -2,6 +2,7 @@ package claim
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -24,7 +25,7 @@ type task string
 func (t task) isClaim() bool { return t[0] != '?' }
 func (t task) names() string { return strings.TrimLeft(string(t[1:]), ":") }
 func (t task) claim() Claim {
-	return Claim{Key: string(t[:1]), Owner: string(t[:1]), Names: strings.Split(t.names(), "")}
+	return Claim{Key: string(t[:1]), Owner: string(t[:1]), Names: strings.Split(t.names(), ""), SHA256: sha256.Sum256}
 }
 
 type scenario struct {
@@ -102,7 +103,7 @@ type direct struct {
 func (d direct) Await(string) error { return nil }
 func (d direct) Do(ops ...chain.Op) (found []chain.Slot, _ error) {
 	for _, op := range ops {
-		if id, _ := attemptOf(op.Slot); id != "" && op.Value != "" && d.dies {
+		if id := idIn(op.Slot); id != "" && op.Value != "" && d.dies {
 			return nil, errWaits
 		}
 		found = append(found, d.carryOut(op))
@@ -115,7 +116,7 @@ func (s *scenario) system() *check.System {
 	maps.Copy(budgets, s.budgets)
 	for _, t := range slices.Concat(s.before, slices.Concat(s.nodes...)) {
 		if c := t.claim(); t.isClaim() {
-			ids[t] = idOf(c.Key, c.Owner, c.Names)
+			ids[t] = c.id(c.Names)
 		}
 	}
 	return &check.System{Name: s.name, Nodes: []string{"cluster"}, Budgets: budgets, Goals: s.goals, IgnoreCapacity: true, NewNode: func(int) check.Node {
@@ -144,7 +145,7 @@ func (w *world) isAwaited(op chain.Op) bool {
 	if op.Value != waiting || w.peek(op.Slot).State != chain.Undecided {
 		return false
 	}
-	id, _ := attemptOf(op.Slot)
+	id := idIn(op.Slot)
 	for i := range w.nodes {
 		if w.ids[w.taskOf(i)] == id {
 			return true
@@ -282,7 +283,8 @@ func (w *world) run(env *check.Env, i int) {
 		a, err = Holder(slots, t.names())
 	}
 	if slots.ops != nil {
-		if id, attempt := attemptOf(slots.ops[len(slots.ops)-1].Slot); attempt < maxAttempts {
+		slot := slots.ops[len(slots.ops)-1].Slot
+		if id, attempt := idIn(slot), slot[len(slot)-1]-'0'; id == "" || attempt < maxAttempts {
 			if id == w.ids[t] && attempt > 0 {
 				env.Reach("a second attempt")
 			}
@@ -319,7 +321,7 @@ func require(kept bool, format string, args ...any) {
 func (w *world) winners(name string) (owners []string) {
 	for t, id := range w.ids {
 		for slot, value := range w.slots {
-			if strings.Contains(slot, id) && strings.Contains(value, `"won"`) && strings.Contains(t.names(), name) {
+			if strings.Contains(slot, id) && strings.Contains(value, string(Won)) && strings.Contains(t.names(), name) {
 				owners = append(owners, string(t[:1]))
 			}
 		}
@@ -329,7 +331,7 @@ func (w *world) winners(name string) (owners []string) {
 }
 
 func (w *world) judgeSlots(latest chain.Op) {
-	if id, _ := attemptOf(latest.Slot); id != "" && strings.Contains(latest.Value, string(yielded)) && !w.hurried && w.sealed == "" {
+	if id := idIn(latest.Slot); id != "" && strings.Contains(latest.Value, string(yielded)) && !w.hurried && w.sealed == "" {
 		require(id != slices.Min(slices.Collect(maps.Values(w.ids))), "the first claim yields, though no wait has ended early")
 	}
 	for t := range w.ids {

@@ -140,7 +140,7 @@ func (ns names) step(s Slots, mine string) (left names, _ error) {
 func fates(s Slots, slots []string, mine string, force bool) ([]chain.Slot, error) {
 	var ops []chain.Op
 	for _, slot := range slots {
-		if id, _ := attemptOf(slot); id == "" {
+		if idIn(slot) == "" {
 			return nil, ErrDamaged
 		}
 		ops = append(ops, chain.Op{Slot: slot})
@@ -153,12 +153,11 @@ func fates(s Slots, slots []string, mine string, force bool) ([]chain.Slot, erro
 		if err != nil || !force || !slices.Contains(found[:len(slots)], chain.Slot{}) || mine != "" && found[len(slots)].State != chain.Undecided {
 			return found, err
 		}
-		first, forced := "", slices.Clone(ops[:len(slots)])
-		lowest, _ := attemptOf(mine)
+		first, lowest, forced := "", idIn(mine), slices.Clone(ops[:len(slots)])
 		for i, slot := range slots {
 			if found[i].State == chain.Undecided {
 				forced[i].Value = yield
-				if id, _ := attemptOf(slot); id < lowest {
+				if id := idIn(slot); id < lowest {
 					first, lowest = slot, id
 				}
 			}
