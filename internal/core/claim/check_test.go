@@ -1,6 +1,7 @@
 package claim
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/verdict-project/verdict/check"
@@ -33,6 +34,12 @@ var scenarios = []scenario{{
 	nodes:   [][]task{{"A:xy", "A:xy"}, {"C:x"}},
 	budgets: map[string]int{"crash": 1},
 	goals:   []string{"A lost", "C won"},
+}, {
+	name:    "long-row",
+	before:  []task{"D:x", "E:x", "F:x", "G:x", "H:x"},
+	nodes:   [][]task{{"A:x"}, {"B:x"}},
+	budgets: map[string]int{"timer": 1},
+	goals:   []string{"A won", "B won"},
 }, {
 	name:    "seal-first",
 	nodes:   [][]task{{"A:xy", "A:xy"}, {"?x", "B:x"}},
@@ -108,12 +115,28 @@ func TestNoScheduleBreaksAPromiseOfAClaim(t *testing.T) {
 	}
 }
 
+func TestANameThatManyDeadClaimsHaveTriedIsWonInFewRounds(t *testing.T) {
+	w, rounds := &world{slots: map[string]string{}, hurried: true}, 0
+	for i := range 500 {
+		dead := task("D:x").claim()
+		dead.Key = fmt.Sprint(i)
+		if _, err := dead.Settle(direct{w, true, new(int)}); err != errWaits {
+			t.Fatal(err)
+		}
+	}
+	if a, err := task("A:x").claim().Settle(direct{w, false, &rounds}); a.Outcome != Won || rounds > 60 || w.slots[intentSlot("x", 500)] == "" {
+		t.Errorf("the claim gets %v and %v, in %d rounds", a, err, rounds)
+	}
+	t.Log(rounds, "rounds")
+}
+
 // Each bug is built into the real source, and its scenario must then fail with the words given, as a regular expression.
 var plantedBugs = []struct{ name, file, right, wrong, scenario, words string }{
 	{"an open rival is passed", "names.go", "return s.Do(forced...)", "return found, nil", "rivals", "won by both"},
 	{"to yield is to lose", "claim.go", "case fate.Outcome == yielded:", "case fate.Outcome == yielded:\n\t\t\treturn Answer{Outcome: Lost}, nil", "death", "loses to no rival"},
 	{"everybody waits", "names.go", "id < lowest", "id != lowest", "rivals", "wait for each other"},
 	{"nobody waits", "names.go", "first == \"\" || first == awaited", "first != awaited || first == \"\"", "overlap", "the first claim yields"},
+	{"a skip passes the intent that it has read", "names.go", "= n.next+n.stride, 2*n.stride", "= n.next+n.stride+1, 2*n.stride", "long-row", "won by both"},
 	{"a refusal is not stored", "claim.go", "fate.Outcome = Lost\n", "fate.Outcome = Lost\n\t\t\treturn []chain.Slot{{State: chain.Decided, Value: fate.encode()}}, nil\n", "retry", "is now told"},
 	{"a reader leaves an open intent on a sealed name", "names.go", "mine != \"\" || ns[0].sealed", "mine != \"\"", "seal-first", "is called free|sealed before|won by both"},
 	{"an old intent wins after a seal", "claim.go", "all.open(true).look(s) //", "nil //", "seal-late", "sealed before the call"},

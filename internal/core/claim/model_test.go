@@ -30,7 +30,7 @@ func (t task) claim() Claim {
 
 type scenario struct {
 	name string
-	// These claims are made first, one by one. One whose owner is D dies before it proposes its fate.
+	// These claims are made first, one by one. One whose owner is D or later dies before it proposes its fate.
 	before  []task
 	nodes   [][]task
 	closes  string // the name that may be sealed or retired
@@ -97,13 +97,15 @@ func (r *replay) Await(slot string) error {
 // direct carries out the claims from before the search.
 type direct struct {
 	*world
-	dies bool
+	dies   bool
+	rounds *int
 }
 
 func (d direct) Await(string) error { return nil }
 func (d direct) Do(ops ...chain.Op) (found []chain.Slot, _ error) {
+	*d.rounds += min(len(ops), 1)
 	for _, op := range ops {
-		if id := idIn(op.Slot); id != "" && op.Value != "" && d.dies {
+		if id := idIn(op.Slot); id != "" && op.Value != "" && op.Value != yield && d.dies {
 			return nil, errWaits
 		}
 		found = append(found, d.carryOut(op))
@@ -123,7 +125,7 @@ func (s *scenario) system() *check.System {
 		w := &world{scenario: s, ids: ids, slots: map[string]string{}, late: map[chain.Op]bool{}, nodes: make([]node, len(s.nodes)),
 			answers: map[task]Answer{}, settled: map[task]bool{}, told: map[string]string{}, hurried: len(s.before) > 0}
 		for _, t := range s.before {
-			if a, err := t.claim().Settle(direct{w, t[0] == 'D'}); err == nil {
+			if a, err := t.claim().Settle(direct{w, t[0] >= 'D', new(int)}); err == nil {
 				w.judgeClaim(t, a, false)
 			}
 		}

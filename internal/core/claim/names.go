@@ -15,6 +15,7 @@ type name struct {
 	next   uint32 // the intents before this one have failed,
 	unsure bool   // unless the last of them has a retired fate. Only a further intent can then show that it has failed.
 	owed   bool   // The last of them has failed, and is no release.
+	stride uint32 // how far skip reads ahead
 }
 
 type names []*name
@@ -65,10 +66,10 @@ func (ns names) writeHolders(s Slots) error {
 
 func (ns names) takeHolders(found []chain.Slot) (err error) {
 	for i, n := range ns {
-		if n.sealed = found[i].State == chain.Void; !n.sealed {
-			if n.stands, err = recordIn(found[i]); err != nil {
-				return err
-			}
+		if n.sealed = found[i].State == chain.Void; n.sealed {
+			n.next, n.unsure, n.owed = 0, false, false // so that every call reads its intents alike, even past a gap
+		} else if n.stands, err = recordIn(found[i]); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -132,7 +133,39 @@ func (ns names) step(s Slots, mine string) (left names, _ error) {
 			}
 		}
 	}
-	return left, held.writeHolders(s)
+	if err := held.writeHolders(s); err != nil {
+		return nil, err
+	}
+	return left, left.skip(s)
+}
+
+// longRow is how many intents of a name are passed one by one.
+const longRow = 3
+
+// skip goes on to about the last intent of each long row, since every intent shows that those before it have failed.
+// Otherwise a name could have so many that no call would reach their end in time.
+func (ns names) skip(s Slots) error {
+	for _, n := range ns {
+		if n.next == longRow {
+			n.stride = 2
+		}
+	}
+	for {
+		if ns = slices.DeleteFunc(slices.Clone(ns), func(n *name) bool { return n.stride == 0 }); len(ns) == 0 {
+			return nil
+		}
+		found, err := ns.do(s, func(n *name) chain.Op { return chain.Op{Slot: intentSlot(n.name, n.next+n.stride)} })
+		if err != nil {
+			return err
+		}
+		for i, n := range ns {
+			if found[i].State == chain.Decided {
+				n.next, n.stride, n.unsure, n.owed = n.next+n.stride, 2*n.stride, false, false
+			} else {
+				n.stride /= 2
+			}
+		}
+	}
 }
 
 // fates reads the fates of rivals, and with force makes the open ones yield. The claim with the lowest id is given time first,
