@@ -45,6 +45,15 @@ func TestAClaimGetsTheSameAnswerAtEveryNodeAndALosersNamesStayFree(t *testing.T)
 	a.ask(put("/v1/slots/x%1Fc", "forged")).isProblem(400, "bad-name")
 }
 
+// The import stands for a claimant that has died after its intent. Its id is the lowest, so it is waited for.
+func TestADeadClaimantBlocksNobody(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	a.askInHTTP1("POST", "/v1/import", `[{"slot": "x\u001fc00000000", "value": "z\u001fc`+strings.Repeat("0", 40)+`", "key": "chain"}]`).has(`"conflicts":[]`)
+	b.get("/v1/claims/x").isProblem(404, "undecided")
+	eventually(t, "a rival has won", func() bool { return b.claim("B", "x", "y").says(wonBy("B")) })
+}
+
 func TestAClaimIsRefusedUnlessItsMeaningIsClear(t *testing.T) {
 	t.Parallel()
 	a, _, _ := startCluster(t)
