@@ -11,7 +11,7 @@ A claim is three kinds of ordinary slots. Paxos does not know of them, and no re
 
 | slot | value |
 |---|---|
-| NAME U+001F `c` INDEX | an *intent*: the name of the slot that has the fate of one attempt. Indexes run from 0. |
+| NAME U+001F `c` INDEX | an *intent*: the name of the slot that has the fate of one attempt. Indexes run from 0. A *release* is an intent of no attempt. |
 | LAST U+001F `c` ID ATTEMPT | the attempt's *fate*: won, lost, sealed, retired or yielded. LAST is the claim's last name in byte order. |
 | NAME U+001F `c` | the name's *holder*: a copy of the fate that has won it |
 
@@ -21,8 +21,9 @@ An attempt reads the holders, puts an intent on every name, and proposes its fat
 
 - **Never both.** An intent is proposed only after all earlier ones of that name are known to have failed.
 - **Never neither.** An attempt that meets an open rival proposes that the rival has *yielded*, which sends that one to its next attempt. A claim loses only to a holder.
-- **The timer.** Before that, the attempt with the higher id waits for the rival's fate, for 250 ms to 1 s. So two live rivals do not undo each other, and a dead one costs that wait at most.
-- **The same answer.** A retry finds the same fates, and a loss is stored with its name and holder.
+- **The timer.** Before that, the attempt with the higher id waits for the rival's fate, for up to 1 s. So two live rivals do not undo each other, and a dead one costs that wait.
+- **The same answer.** A retry finds the same fates, and a loss is stored with the name that caused it.
+- **Long rows.** Any intent shows that those before it have failed. So from the fourth on, a call gallops to the last: after 500 dead claimants, a claim takes 39 rounds of reads and proposals.
 
 ## Where it meets the rest
 
@@ -30,15 +31,49 @@ An attempt reads the holders, puts an intent on every name, and proposes its fat
 |---|---|
 | rights | A claim needs the right to propose for every name, and is refused whole without it. To ask for a holder needs the right to read. Only the winner's identity is told that it won. Whoever may list a name sees the last name of each claim on it. |
 | rate limits | A claim counts as one proposal for each name. It is let in as one call, and the identity's next calls pay for the rest. |
-| seals | A holder stays, and a winner's retry wins. A claim on a sealed name without a holder gets `410`, and holds none. A seal between the fate and the holders leaves the intent as the proof. Whoever finds an open intent on a sealed name makes it yield, so "never held" is final. |
-| retirement and retention | A name goes whole, and every claim with it gets `410`. The claim's other names keep their holders. The fate is under the last name, which a rule by date retires last. An intent whose fate is retired means "unknown", and never "free". So a loser puts a *release* after each of its intents. Only a claimant that died half way can leave such a name, which then gets `410`. |
-| the feed and listings | They show the slots as they are. Holders and fates are JSON. |
+| seals | A holder stays, and a winner's retry wins. A claim on a sealed name without a holder gets `410`, and holds none. A claim that is in flight during the seal can still win by an earlier intent, which is then its only proof: a listing of the prefix has no holder for it. Whoever finds an open intent on a sealed name makes it yield, so "never held" is final. |
+| retirement and retention | A name goes whole, and every claim with it gets `410`. The claim's other names keep their holders. The fate is under the last name, which a rule by date retires last. An intent whose fate is retired means "unknown", and never "free". So a loser puts a release after each of its intents before it answers, as does any reader. Only a claim that died or was in flight when its last name was retired can leave such a name, which then gets `410` for ever. So does a name that was won during its seal. |
+| the feed and listings | They show the slots as they are, and a seal's digest covers them. Keys are hashed. |
 | export, import, backup | The slots are carried like those of a chain. A claim that was answered before the backup's time is whole in it. An export of one prefix has the holders of its names. An import overwrites no holder, and prints the conflict. |
-| a restore or a recovery with gaps | Nobody is told of a holder before the holder's slot has it, and a winner's retry checks every name again. So a cluster never gives a name two holders, whatever it has lost. A win that was told survives the loss of any one slot, since the holder and the intent with its fate each prove it. A name that has lost both is free, as any lost slot is, and the winner's retry takes it back. If a rival was quicker, that retry gets `410`, and neither "all" nor "none". |
+| a restore or a recovery with gaps | Nobody is told of a holder before the holder's slot has it, and a winner's retry checks every name again. So a cluster never gives a name two holders, whatever it has lost. A win that was told survives the loss of any one slot, since the holder and the intent with its fate each prove it. A name that has lost both is free, as any lost slot is, and the winner's retry takes it back. If a rival was quicker, that retry gets `410`, and neither "all" nor "none". So can one of two claims that race over a gap. A loser whose rival is lost gets `410` too, until the name is held again. |
 | trims | A trim takes only slots with the letter `b`. |
 | plain proposals | They cannot name these slots. The slot, the chain, the election and the claim of one name have nothing to do with each other. |
 | a half-done upgrade | As for chains: `503` until the map has format 5, and `404` from a node of 0.3.0. |
 | TLS turned on or off | A win from before TLS belongs to whoever has its key. Without TLS, the retry of an identity's win gets `422`. |
+
+## Figures
+
+Five nodes with mutual TLS and the client shared twelve cores, one claim of new names at a time (`BenchmarkClaim` in `sdk/conformance`, one run of 30). These are medians in ms.
+
+| names | Go | Python | asyncio | Node | Java | Node through the proxy |
+|--:|--:|--:|--:|--:|--:|--:|
+| 2 | 3.2 | 4.5 | 3.7 | 5.5 | 4.4 | 4.2 |
+| 40 | 4.1 | 5.0 | 5.0 | 7.0 | 6.3 | 5.1 |
+| 1,000 | 21 | 18 | 17 | 23 | 20 | 21 |
+
+The two payouts now race 200 times in `test/claims_test.go`, with TLS. In 36 races the node of one payout is killed, and in four every node. Each race had exactly one winner.
+
+Plain proposals pass no new code. In three runs each, in turn, `BenchmarkDecision` took 47, 41 and 39 µs before and 35, 37 and 36 after, with 23 allocations. That difference is noise.
+
+## Checking it
+
+`go test -tags heavy ./internal/core/claim` searches fourteen scenarios completely, with 53 to 31,000 states each, and requires that sixteen planted bugs are found. The search ends a claim after three attempts.
+One seed in eight of the simulator makes claims. With claims drawn wherever they can be, 800 seeds passed.
+
+A second reader ran kills, freezes, seals, retirements, an upgrade, and imports that lacked up to half their lines. No name was held twice, but there were these faults:
+
+| fault | mended by |
+|---|---|
+| A claimant died after its intents, a name was sealed, and a retry a day later won it. | An attempt that finds a name sealed makes any open intent there yield, its own too. |
+| The retry of a dead claimant lost, and released nothing. A later retirement left its free names at `410`. | A loser reads to the end of each free name's row. |
+| After an import of one prefix, a claim was told that it held none while it held one. | Every refusal is checked against the holders. |
+| A stored loss showed another name's owner to whoever could list the last name. | It has only the name's place in the claim. |
+| With flushes of 250 ms, ten rivals for 1,000 names had no answer in 27 s. | An attempt that has yielded forces nobody, and a call that has no time to wait gets `503` and does not force. Thirty such rivals then took 19 s. These changes were not measured apart. |
+
+Wrong guesses:
+
+- **A short wait for a rival will do.** It began at 250 ms and was cut to the time that the call had left. On slow disks every loser then stopped the one claim that was about to win.
+- **A name has few failed intents.** Each call began at the first, and kept no progress. So enough dead claimants would have blocked a name for ever.
 
 ## Options that lost
 
