@@ -31,6 +31,9 @@ func requestFor(pattern string) string {
 	method, path, _ := strings.Cut(pattern, " ")
 	path += map[string]string{"DELETE /v1/chains/{name}": "?before=1", "DELETE /v1/once/{name}": "?token=" + aToken, "PUT /v1/once/{name}": "?run=0." + aToken,
 		"POST /v1/leaders/{name}": "?holder=me&lease=1s", "PUT /v1/leaders/{name}": "?token=" + aToken, "DELETE /v1/leaders/{name}": "?token=" + aToken}[pattern]
+	if body := `{"owner": "me", "names": ["s"]}`; path == stream.ClaimsPath {
+		return head(method, path, fmt.Sprint("Content-Length: ", len(body))) + body
+	}
 	return head(method, strings.NewReplacer("{name}", "s", "{node}", "a", "{profile}", "heap", stream.WatchPath, stream.WatchPath+"?wait=0s").Replace(path))
 }
 
@@ -101,7 +104,7 @@ func TestOnlyAnAdministratorAdministers(t *testing.T) {
 	for _, pattern := range server.Patterns() {
 		slot := strings.Contains(pattern, "/v1/slots/") || pattern == "GET /v1/decisions" || strings.HasSuffix(pattern, stream.WatchPath)
 		slot = slot || strings.Contains(pattern, stream.ChainsPath) && !strings.HasPrefix(pattern, "DELETE")
-		slot = slot || strings.Contains(pattern, stream.OncePath) || strings.Contains(pattern, stream.LeadersPath)
+		slot = slot || strings.Contains(pattern, stream.OncePath) || strings.Contains(pattern, stream.LeadersPath) || strings.Contains(pattern, stream.ClaimsPath)
 		for m, allowed := range map[*member]bool{user: slot || slices.Contains(forUsers, pattern), admin: !slot, observer: slices.Contains(forObservers, pattern)} {
 			if got := m.ask(requestFor(pattern)); !allowed {
 				got.isProblem(403, "forbidden")
