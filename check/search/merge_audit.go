@@ -208,7 +208,7 @@ func (s *merger) unfold(last move) (steps []check.Step) {
 			to = target.roots[0]
 		}
 		w := s.newWalk(s.views.At(l.view))
-		ways := w.effects[l.exit.effect].all
+		ways := w.stepsWith(l.exit.effect).all
 		i := slices.IndexFunc(ways, func(way walkStep) bool { return way.to == to })
 		for way := ways[i].walkInput; way.from >= 0; way = w.ways[way.from] {
 			steps = append(steps, s.graph.StepOf(target.node, way.input))

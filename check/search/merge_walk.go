@@ -3,7 +3,6 @@ package search
 import (
 	"cmp"
 	"encoding/binary"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -24,7 +23,7 @@ type walk struct {
 	// ways says how each point of reached was first reached.
 	ways []walkInput
 	// effects holds the steps that had any, by their effect.
-	effects     map[local.Effect]*effectSteps
+	effects     local.ByEffect[effectSteps]
 	wants       [local.MostBudgets]uint8
 	initiatives []local.Spent
 	// active has the inputs that did anything.
@@ -55,7 +54,7 @@ type effectSteps struct {
 	all    []walkStep
 }
 
-var walkPool = sync.Pool{New: func() any { return &walk{effects: map[local.Effect]*effectSteps{}} }}
+var walkPool = sync.Pool{New: func() any { return new(walk) }}
 
 func (s *merger) newWalk(v *view) *walk { return s.walkUpTo(v, math.MaxInt64) }
 
@@ -66,13 +65,13 @@ func (s *merger) walkUpTo(v *view, most int64) *walk {
 	w.inbox, w.ways, w.wants = local.BitsOf(w.base.inbox), w.ways[:0], [local.MostBudgets]uint8{}
 	w.initiatives, w.active, w.abandoned = nil, w.active[:0], false
 	w.reached.Reset()
-	clear(w.effects)
+	w.effects.Reset()
 	for _, root := range w.base.roots {
 		w.later = append(w.later, walkStep{walkInput{from: -1}, root})
 	}
 	// Steps that spend wait until the others are done. Most lead to states that
 	// have been reached for less by then.
-	for at := 0; len(w.later) > 0; {
+	for at, fetched := 0, 0; len(w.later) > 0; {
 		for _, step := range w.later {
 			w.reach(step)
 		}
@@ -80,6 +79,9 @@ func (s *merger) walkUpTo(v *view, most int64) *walk {
 			if w.abandoned = int64(at) > most; w.abandoned {
 				w.later = w.later[:0]
 				return w
+			}
+			if at == fetched {
+				fetched += w.graph.Prefetch(w.reached.Points[at:])
 			}
 			w.visit(at)
 		}
@@ -134,9 +136,11 @@ func (w *walk) visit(at int) {
 				continue
 			}
 		}
-		if e.Budget == local.Free {
+		switch {
+		case e.To == from.State:
+		case e.Budget == local.Free:
 			w.reach(s)
-		} else {
+		default:
 			w.later = append(w.later, s)
 		}
 	}
@@ -149,11 +153,10 @@ func (w *walk) follow(from local.Point, e local.Edge) (local.Point, bool) {
 }
 
 func (w *walk) stepsWith(effect local.Effect) *effectSteps {
-	group := w.effects[effect]
-	if group == nil {
+	group, fresh := w.effects.At(effect)
+	if fresh {
 		isSaid := func(o local.Output) bool { return w.graph.Output(o).Kind != local.Goal }
-		group = &effectSteps{silent: w.isSilent(effect), says: slices.ContainsFunc(w.graph.Outputs(effect), isSaid)}
-		w.effects[effect] = group
+		*group = effectSteps{w.isSilent(effect), slices.ContainsFunc(w.graph.Outputs(effect), isSaid), group.all[:0]}
 	}
 	return group
 }
@@ -221,13 +224,13 @@ func (s *summary) occurring(muted []local.Output) []local.Output {
 }
 
 func (w *walk) summarise() *summary {
-	effects := slices.SortedFunc(maps.Keys(w.effects), w.graph.CompareEffects)
+	effects := slices.SortedFunc(slices.Values(w.effects.Effects), w.graph.CompareEffects)
 	sum := &summary{abandoned: w.abandoned, viewOutputs: w.outputsOf(effects)}
 	// Views that differ only in what never occurs share this summary, so none of
 	// that may show in it. Nor is it muted after an exit, where it may well occur: see sources.
 	w.muted = sum.occurring(w.muted)
 	for _, effect := range effects {
-		if !w.effects[effect].silent {
+		if !w.stepsWith(effect).silent {
 			sum.exits = w.appendExits(sum.exits, effect)
 		}
 	}
@@ -268,7 +271,7 @@ func (w *walk) outputsOf(effects []local.Effect) *viewOutputs {
 
 // sortOutputs enters the outputs of one effect in a viewOutputs.
 func (w *walk) sortOutputs(v *viewOutputs, effect local.Effect) {
-	group := w.effects[effect]
+	group := w.stepsWith(effect)
 	var kinds [local.Panic + 1]int
 	for _, o := range w.graph.Outputs(effect) {
 		kind := w.graph.Output(o).Kind
@@ -313,7 +316,7 @@ func (w *walk) appendExits(exits []exit, effect local.Effect) []exit {
 		}
 	}
 	muted = sortedSet(muted)
-	for points := w.sources(w.effects[effect].all); len(points) > 0; {
+	for points := w.sources(w.stepsWith(effect).all); len(points) > 0; {
 		// A root set has one least root, so that budgets can be added up exactly.
 		roots := []local.Point{points[0]}
 		points = slices.DeleteFunc(points[1:], func(p local.Point) bool {

@@ -212,6 +212,29 @@ func (g *Graph) Edges(s State, inbox Bits, spent Spent) (edges []Edge, offered u
 	return m.edges, m.offered
 }
 
+// Prefetch loads the edges of the first few points into the processor's cache, and returns how many. A large
+// walk mostly waits for memory, three times in a row for each state. Here the waits of many states overlap.
+func (g *Graph) Prefetch(points []Point) int {
+	var known [16]*moves
+	points = points[:min(len(points), len(known))]
+	for i, p := range points {
+		known[i] = g.states.At(uint32(p.State)).known.Load()
+	}
+	const edgesPerLine = 4
+	for _, m := range known[:len(points)] {
+		if m == nil {
+			continue
+		}
+		if len(m.delivered) > 0 {
+			atomic.LoadUint64(&m.delivered[0]) // the compiler would drop a plain load
+		}
+		for i := 0; i < len(m.edges); i += edgesPerLine {
+			atomic.LoadUint32((*uint32)(&m.edges[i].To))
+		}
+	}
+	return len(points)
+}
+
 // Affordable returns those of the budgets that have something left after spent.
 func Affordable(budgets uint16, spent, limit Spent) uint16 {
 	for b := Budget(0); budgets>>b != 0; b++ {

@@ -28,12 +28,7 @@ type Budget uint8
 const Free Budget = MostBudgets
 
 // One returns the cost of a step that spends from b.
-func (b Budget) One() Spent {
-	if b == Free {
-		return 0
-	}
-	return 1 << (laneBits * b)
-}
+func (b Budget) One() Spent { return 1 << (laneBits * b % 64) & (1<<(laneBits*Free) - 1) }
 
 // Of returns the count for one budget.
 func (s Spent) Of(b Budget) int { return int(s >> (laneBits * b) % (1 << laneBits)) }
@@ -244,4 +239,35 @@ func BitsOf[T ~uint32](members []T) (b Bits) {
 		b.Add(uint32(i))
 	}
 	return b
+}
+
+// ByEffect holds a value for some effects. It is quicker than a map, and takes four bytes for each
+// effect that there is. The zero ByEffect is empty. It is not safe for concurrent use.
+type ByEffect[T any] struct {
+	// Effects lists those that have a value.
+	Effects []Effect
+	values  []T
+	places  []int32 // in values, plus one
+}
+
+// At returns the value for an effect, which is valid until the next call. If it is fresh, the caller must set
+// it: it may be left over from before the last Reset, so that its memory can be used again.
+func (m *ByEffect[T]) At(e Effect) (value *T, fresh bool) {
+	if int(e) < len(m.places) && m.places[e] != 0 {
+		return &m.values[m.places[e]-1], false
+	}
+	m.places = append(m.places, make([]int32, max(int(e)+1-len(m.places), 0))...)
+	if m.Effects = append(m.Effects, e); len(m.values) < len(m.Effects) {
+		m.values = append(m.values, *new(T))
+	}
+	m.places[e] = int32(len(m.Effects))
+	return &m.values[len(m.Effects)-1], true
+}
+
+// Reset empties m, and keeps its memory.
+func (m *ByEffect[T]) Reset() {
+	for _, e := range m.Effects {
+		m.places[e] = 0
+	}
+	m.Effects = m.Effects[:0]
 }

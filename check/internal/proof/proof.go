@@ -353,6 +353,8 @@ type viewChecker struct {
 	// visible holds the targets of the steps that are not silent, by their effect.
 	visible         map[local.Effect][]local.Point
 	states, targets local.Set
+	// silent says which effects are, in the view that is being walked.
+	silent local.ByEffect[bool]
 }
 
 func (c *viewChecker) check(id uint32) *Flaw {
@@ -399,21 +401,25 @@ func (c *viewChecker) uncovered(v *View, effect local.Effect, points []local.Poi
 // that is not silent. If within is set, it leaves out what is not in there.
 func (c *viewChecker) walk(v *View, within *local.Set, visible func(local.Effect, local.Point)) {
 	c.states.Reset()
+	c.silent.Reset()
 	later := slices.Clone(v.Roots) // and then steps that cost something, which mostly turn out covered
-	for at := 0; len(later) > 0; {
+	for at, fetched := 0, 0; len(later) > 0; {
 		for _, p := range later {
 			c.states.Add(p)
 		}
 		for later = later[:0]; at < len(c.states.Points) && c.ctx.Err() == nil; at++ {
+			if at == fetched {
+				fetched += c.Graph.Prefetch(c.states.Points[at:])
+			}
 			from := c.states.Points[at]
 			edges, _ := c.Graph.Edges(from.State, v.Inbox, from.Spent)
 			for _, e := range edges {
 				to := local.Point{State: e.To, Spent: from.Spent + e.Budget.One()}
 				switch {
 				case e.Delivery && !v.Inbox.Has(uint32(e.Input)), !to.Spent.Within(v.Limit):
-				case !c.Folded || !subset(c.Graph.Outputs(e.Effect), v.Muted):
+				case !c.isSilent(v, e.Effect):
 					visible(e.Effect, to)
-				case within != nil && !within.Covers(to):
+				case e.To == from.State, within != nil && !within.Covers(to):
 				case e.Budget == local.Free:
 					c.states.Add(to)
 				default:
@@ -422,6 +428,14 @@ func (c *viewChecker) walk(v *View, within *local.Set, visible func(local.Effect
 			}
 		}
 	}
+}
+
+func (c *viewChecker) isSilent(v *View, effect local.Effect) bool {
+	silent, fresh := c.silent.At(effect)
+	if fresh {
+		*silent = c.Folded && subset(c.Graph.Outputs(effect), v.Muted)
+	}
+	return *silent
 }
 
 func subset(outputs, sorted []local.Output) bool {

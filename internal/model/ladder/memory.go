@@ -28,6 +28,7 @@ var ballast []byte
 func TuneForSearch(memoryGiB float64) uint64 {
 	limit := memoryGiB * (1 << 30)
 	ballast = make([]byte, 256<<20)
+	preferHugePages(int(min(memoryGiB, DefaultSearchGiB()) * (1 << 30)))
 	debug.SetGCPercent(150)
 	debug.SetMemoryLimit(int64(limit) + int64(len(ballast)))
 	return uint64(0.85*limit) + uint64(len(ballast))
