@@ -99,7 +99,8 @@ type method struct {
 // everySearch returns each complete search under each mix of its reductions.
 func everySearch() (searches []method) {
 	for without := search.Reductions(0); without <= search.StatelessReductions; without += search.SourceSets {
-		searches = append(searches, method{fmt.Sprintf("dpor without %03b", without/search.SourceSets), without == 0, func(ctx context.Context, sys *check.System) (check.Report, error) {
+		// Outlooks end many runs before the other reductions meet a hard case, so every program is searched without them too.
+		searches = append(searches, method{fmt.Sprintf("dpor without %04b", without/search.SourceSets), without&^search.Outlooks == 0, func(ctx context.Context, sys *check.System) (check.Report, error) {
 			return search.Stateless(ctx, sys, search.Options{Workers: 2, Without: without})
 		}})
 	}
@@ -356,8 +357,9 @@ func TestTheProofsAgreeOnRandomProgramsWhoseRulesShareEffects(t *testing.T) {
 			sys, _ := smallProgram(rand.New(rand.NewPCG(uint64(seed), 0)))
 			sys = withoutGoals(sys)
 			want, _ := plainSearch(sys, mostStates)
-			merging := slices.DeleteFunc(turnOf(seed, stride), func(s method) bool { return !strings.HasPrefix(s.name, "merge") })
-			requireAgreement(t, sys, want, append(merging, byCases(t, new(tally))))
+			// With no goal to seek, the stateless search ends the most runs by their outlooks.
+			searches := slices.DeleteFunc(turnOf(seed, stride), func(s method) bool { return !strings.HasPrefix(s.name, "merge") })
+			requireAgreement(t, sys, want, append(searches, fullyReduced()[0], byCases(t, new(tally))))
 		})
 	}
 }

@@ -38,7 +38,7 @@ type dpor struct {
 	graph   *dporGraph
 	began   time.Time
 
-	cache     sync.Map // hash of a node's situation to *choices
+	cache     sync.Map // hash of a node's situation to *choices or *outlook
 	cacheSize atomic.Int64
 
 	stop    context.CancelCauseFunc
@@ -104,12 +104,17 @@ func (s *dpor) choices(w *dporWorld, mover int) *choices {
 		s.report(w, b.panic)
 	}
 	c := b.choices(at.position)
-	if s.cacheSize.Add(int64(len(b.ends))) > cachedStates {
+	s.remember(key, c, len(b.ends))
+	return c
+}
+
+// remember puts a value in the cache, where it takes about the room of so many states.
+func (s *dpor) remember(key, value any, states int) {
+	if s.cacheSize.Add(int64(states)) > cachedStates {
 		s.cacheSize.Store(0)
 		s.cache.Clear()
 	}
-	s.cache.Store(key, c)
-	return c
+	s.cache.Store(key, value)
 }
 
 func (s *dpor) macroStepsOf(w *dporWorld, node int) *macroSteps {
@@ -144,6 +149,7 @@ func (s *dpor) figures() check.Report {
 		"source sets: a macro-step is cut short only where a later step races with it",
 		"sleep sets: what a longer macro-step has covered is not explored again",
 		"dominance: of two macro-steps to one state, only the one that sent more is kept",
+		"outlooks: a run ends once it is safe even when every node says all that it might",
 	} {
 		if s.without&(SourceSets<<i) == 0 {
 			r.Reductions = append(r.Reductions, name)
@@ -193,6 +199,10 @@ func (wk *dporWorker) explore(w *dporWorld) (f subtree) {
 	if mover < 0 {
 		wk.endRun(w)
 		return f
+	}
+	if wk.without&Outlooks == 0 && wk.isHarmless(w) {
+		wk.endRun(w)
+		return subtree{open: true}
 	}
 	choices := wk.choices(w, mover)
 	if len(choices.longest) == 0 {

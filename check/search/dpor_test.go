@@ -71,21 +71,27 @@ func TestThereIsOneRunForEachOrderThatShows(t *testing.T) {
 	for senders := 1; senders <= 5; senders++ {
 		factorial *= int64(senders)
 		for _, workers := range []int{1, 8} {
-			if got := runs(t, race(senders, true), search.Options{Workers: workers}); got != factorial {
+			if got := runs(t, race(senders, true), search.Options{Workers: workers, Without: search.Outlooks}); got != factorial {
 				t.Errorf("%d senders, %d workers: %d runs, want %d", senders, workers, got, factorial)
 			}
 		}
 	}
 }
 
+func TestOrdersThatCanDoNoHarmAreOneRun(t *testing.T) {
+	if got := runs(t, race(5, true), search.Options{}); got != 1 {
+		t.Errorf("%d runs, want 1", got)
+	}
+}
+
 func TestOrdersThatDoNotShowAreOneRun(t *testing.T) {
-	if got := runs(t, race(5, false), search.Options{}); got != 1 {
+	if got := runs(t, race(5, false), search.Options{Without: search.Outlooks}); got != 1 {
 		t.Errorf("%d runs, want 1", got)
 	}
 }
 
 func TestWithoutSourceSetsEverySenderMayAlsoHoldStill(t *testing.T) {
-	if got := runs(t, race(5, false), search.Options{Without: search.SourceSets}); got != 1<<5 {
+	if got := runs(t, race(5, false), search.Options{Without: search.SourceSets | search.Outlooks}); got != 1<<5 {
 		t.Errorf("%d runs, want 32", got)
 	}
 }

@@ -25,7 +25,10 @@ func TestLamportsPaxosHasAsManyStatesAsTLCCounts(t *testing.T) {
 	exact := method{name: "merge", run: func(ctx context.Context, sys *check.System) (check.Report, error) {
 		return search.Merge(ctx, sys, search.Options{Without: search.Approximation})
 	}}
-	for _, s := range []method{fullyReduced()[0], exact, plain} {
+	stateless := method{name: "dpor", run: func(ctx context.Context, sys *check.System) (check.Report, error) {
+		return search.Stateless(ctx, sys, search.Options{Without: search.Outlooks})
+	}}
+	for _, s := range []method{stateless, exact, plain} {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
 			var sets sync.Map
@@ -51,16 +54,20 @@ func TestLamportsPaxosHasAsManyStatesAsTLCCounts(t *testing.T) {
 // With over-approximation the count may be higher, but no state of the specification may be missing.
 func TestOverApproximationHidesNoStateOfLamportsPaxos(t *testing.T) {
 	t.Parallel()
-	var exact, approximate sync.Map
-	for without, sets := range map[search.Reductions]*sync.Map{search.Approximation: &exact, 0: &approximate} {
-		report, err := search.Merge(t.Context(), lamport(func(set messageSet) { sets.Store(set, true) }), search.Options{Without: without})
+	visited := func(method search.Method, without search.Reductions) *sync.Map {
+		sets := new(sync.Map)
+		report, err := method(t.Context(), lamport(func(set messageSet) { sets.Store(set, true) }), search.Options{Without: without})
 		if err != nil || report.Outcome != check.Safe {
 			t.Fatal(report, err)
 		}
+		return sets
 	}
-	for set := range exact.Range {
-		if _, ok := approximate.Load(set); !ok {
-			t.Fatalf("with over-approximation the monitor never sees %x", set)
+	exact := visited(search.Merge, search.Approximation)
+	for name, approximate := range map[string]*sync.Map{"over-approximation": visited(search.Merge, 0), "outlooks": visited(search.Stateless, 0)} {
+		for set := range exact.Range {
+			if _, ok := approximate.Load(set); !ok {
+				t.Fatalf("with %s the monitor never sees %x", name, set)
+			}
 		}
 	}
 }

@@ -252,7 +252,7 @@ func (e *expander) sendAll(from box, node int, left local.Spent) bool {
 			e.events = append(e.events, o)
 		}
 	}
-	return len(e.events) == known || e.safeInAnyOrder(from.monitor(), e.events)
+	return len(e.events) == known || safeInAnyOrder(e.graph, from.monitor(), e.events)
 }
 
 // mayBegin reports whether a node can still begin something, such as a ballot. No
@@ -269,12 +269,12 @@ func (e *expander) harmless(view uint32, left local.Spent) bool {
 }
 
 // safeInAnyOrder reports whether the monitor accepts any sequence of the events.
-func (s *merger) safeInAnyOrder(start local.Monitor, events []local.Output) bool {
+func safeInAnyOrder(graph *local.Graph, start local.Monitor, events []local.Output) bool {
 	const patience = 64 // a monitor that counts has no end of states
 	monitors := append(make([]local.Monitor, 0, 8), start)
 	for at := 0; at < len(monitors); at++ {
 		for _, o := range events {
-			next, violation := s.graph.Judge(monitors[at], o)
+			next, violation := graph.Judge(monitors[at], o)
 			if violation != nil || len(monitors) > patience {
 				return false
 			}

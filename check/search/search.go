@@ -83,7 +83,9 @@ const (
 	SleepSets
 	// Dominance leaves out a macro-step if another ends in the same state having sent more.
 	Dominance
-	StatelessReductions = SourceSets | SleepSets | Dominance
+	// Outlooks ends a run once nothing bad can follow, whichever replies are sent.
+	Outlooks
+	StatelessReductions = SourceSets | SleepSets | Dominance | Outlooks
 )
 
 // Method is a way to search, such as [Run] or [Merge]. It goes on until it has covered every
