@@ -17,12 +17,12 @@ import (
 
 // The stateless search is dynamic partial-order reduction with source sets and sleep sets
 // (Abdulla et al., 2014). It stores no state of the system that it has left. What it does
-// remember is the result of each handler call and, in a cache of fixed size, each node's choices.
+// remember is the result of each handler call and, in a cache of fixed size, each node's choices and outlooks.
 //
 // Its unit is the macro-step: all that one node does before it hears anything new. Those that
 // send the same messages are one branch, however they differ inside the node (dpor_steps.go).
-// This file walks the tree and detects races. journal/stateless-search.md argues why no
-// outcome is lost.
+// This file walks the tree and detects races, and dpor_outlook.go ends runs early.
+// journal/stateless-search.md argues why no outcome is lost.
 
 const (
 	// maxNodes is the width of a mask with a bit for each node, here and in sampling.
@@ -49,8 +49,8 @@ type dpor struct {
 	runs, mostInFlight atomic.Int64
 }
 
-// Stateless is the [Method] of dynamic partial-order reduction. It shares no reduction with
-// [Merge], and so is a second opinion on it at small sizes.
+// Stateless is the [Method] of dynamic partial-order reduction. Of its reductions, only outlooks
+// share an idea with [Merge], so it is a second opinion on that.
 func Stateless(ctx context.Context, sys *check.System, opts Options) (check.Report, error) {
 	return supervise(ctx, sys, opts, searchStatelessly)
 }

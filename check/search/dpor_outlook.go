@@ -79,9 +79,12 @@ func (s *dpor) outlookOf(w *dporWorld, node int, sent messageSet, inbox setHash)
 		inputs.Add(uint32(s.graph.message(id).Input))
 	}
 	o := s.lookOut(group, inputs, limit)
-	s.remember(key, o, 8)
+	s.remember(key, o, outlookRoom)
 	return o
 }
+
+// outlookRoom is about how many states would fill the memory that an outlook takes in the cache.
+const outlookRoom = 8
 
 // outlookKey keeps outlooks apart from choices in the cache.
 type outlookKey setHash

@@ -34,6 +34,14 @@ func eitherOrder(failing int) program {
 	}, b: nil, c: nil}
 }
 
+// eitherWay has a node that asks the same from state 1 or 2, so that nobody else can tell which it is in.
+func eitherWay(failing int) program {
+	return program{a: {
+		{in: 0, action: "one", to: 1, send: []send{{b, "p"}}}, {in: 0, action: "two", to: 2, send: []send{{b, "p"}}},
+		{in: failing, on: "q", panics: true},
+	}, b: {{on: "p", to: 1, send: []send{{a, "q"}}}}}
+}
+
 // traps are programs on which a careless reduction misses the one run that fails.
 var traps = []struct {
 	name    string
@@ -41,6 +49,8 @@ var traps = []struct {
 	budgets map[string]int
 	monitor func() check.Monitor
 }{
+	{name: "only the first of two states that have sent the same fails", program: eitherWay(1)},
+	{name: "only the second of two states that have sent the same fails", program: eitherWay(2)},
 	{name: "a diamond whose second path wakes the failing step", program: program{
 		a: {{action: "go", to: 1, send: []send{{c, "p"}}}},
 		b: {{action: "go", to: 1, send: []send{{c, "q"}}}},

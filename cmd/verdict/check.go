@@ -66,8 +66,8 @@ unless the bounds that were given are then proved safe.`,
 			flags.BoolVar(setting.Flag, setting.Name, false, setting.Help)
 		}
 	}
-	// --stateless is a second opinion by another method, in almost no memory: 6,736 runs stood for about 1e27. It is off since
-	// it writes no certificate, and ends only at small sizes. Give it if you doubt the merging search
+	// --stateless is a second opinion by another method: 6,736 runs stood for about 1e27. It is off since
+	// it writes no certificate, and costs more than merging. Give it if you doubt the merging search
 	// (journal/stateless-search.md).
 	flags.BoolVar(&c.stateless, "stateless", false, "search by dynamic partial-order reduction, storing no states")
 	// --cases proves a lost disk at five replicas, and found a real bug in 77 s. It is off elsewhere since it may end in doubt.
