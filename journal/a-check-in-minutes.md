@@ -54,7 +54,7 @@ A second reader wrote eleven bugs without seeing the planted ones, and ran the r
 | An old disk attests before its copy is flushed. | A proof of 0.4 s. The grid's exports all flush at once. |
 | Meetings outlast the epoch. | Found in 3,582 runs, since `--went-back` now resumes a memory too. |
 | A cancelled ballot is used again. | It needs five replicas. The proof takes 34 s, so only the whole ladder has it. An ordinary test already failed. |
-| A forgotten promise counts for a seal. | An ordinary test only. The proof by cases finds it in 8 s at five replicas with a move, but had not ended in a minute on sound code, and 60,000 samples missed it. |
+| A forgotten promise counts for a seal. | A lemma finds it within 2,500 samples at five replicas with a move, with each of four seeds. No sample has taken it as far as a broken promise. The proof by cases does that in 8 s, but had not ended in a minute on sound code. |
 
 `Replica.Knows` only chooses where a request goes, and the replica still gives the answer, so it needs no rung.
 To make room, a plain check takes fewer runs of the widest mixes, and leaves out progress at five replicas. By the rungs' earlier times that saves about 80 of 1,450 processor seconds. We did not time it again.

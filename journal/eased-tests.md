@@ -505,3 +505,9 @@ The one in which a catch-up ends beside two such sources now requires that it do
 The one in which a move ends beside them is gone. So is a copy of the story `an_old_page_of_an_empty_disk_does_not_count` with such a source.
 The tests of a late page and of a second loss now use today's sources, with the same stories and checks.
 Fake pages in `internal/node` now state that their pull had no doubts, which the deleted code had assumed for them. The fake peer in `upkeep_test.go` now gives stamps.
+
+## Counts of the stateless search
+
+Three tests in `check/search/dpor_test.go` count the runs of a program that can break no promise, and one counts the states of Lamport's Paxos that a monitor is shown.
+[Outlooks](stateless-search.md#outlooks) end the first kind after one run, and may show a monitor more than can happen. So those four now turn outlooks off, and demand the same counts as before.
+With outlooks on, one new test demands that single run, and another that no state of Lamport's Paxos is missed. Every random program is searched both with and without them. This change has had no second reader.

@@ -88,7 +88,36 @@ It went further than it had to. Each row is `verdict check --stateless`, with th
 | 5 x 2 | 213,481 | 4e66 | 12 s |
 | 5 x 2, two crashes | 6,060,169 | 2e71 | 108 s |
 
-It did not finish 5 x 3: we stopped it after 32 million runs and 17 minutes of processor time.
+It did not finish 5 x 3: we stopped it after 32 million runs and 17 minutes of processor time. That took [outlooks](#outlooks).
+
+## Outlooks
+
+Most runs at five replicas differ only in which replies complete a quorum once a single value is left. So a run now ends as soon as it is safe even if every node sends
+all that it might, and is given all that the others might. The merging search has the same idea, as *approximation*. The two share only the function that shows the monitor events in every order.
+
+| option | |
+|---|---|
+| Symmetry of acceptors | Not built. Three of the five replicas propose, so only two are alike, and it is worth a factor of two at most. A handler is a black box, so the model would also have to rename every message and state. |
+| Deliver a quorum's replies as one step | A macro-step does that already. What is left is the acceptors' choice of which requests to answer. |
+| **End a run once no choice of replies can do harm** | Chosen. It stores no state of the system, only each node's outlook, in the cache that holds its choices. |
+
+An outlook speaks of all runs from a state, asleep or not, so sleep sets do not weaken it. The subtree below is unknown, so it shows no races, and no shorter macro-step above it is skipped.
+
+Single runs of the last search alone, with neither `--restarted` nor `--no-joins`:
+
+| replicas x proposers | runs without outlooks | with them | processor time without | with them |
+|---|--:|--:|--:|--:|
+| 3 x 2, a crash | 23,600 | 1,028 | 4.6 s | 3.5 s |
+| 5 x 2 | 963,414 | 9,558 | 17.2 s | 3.9 s |
+| **5 x 3** | ESTNO | **6,330,121** | | **698 s**, in 5.5 GiB |
+
+ESTTEXT
+
+Of the 698 s, outlooks take 48% and macro-steps 35%. The count of runs may vary, since no run is ended while its outlook holds a goal that has yet to be reached.
+
+We planted eleven mistakes in the outlooks. The 400 random programs and the traps caught ten. One survived: looking out from only the first of a node's possible states. It now has two traps.
+The search was also given 46 planted bugs of the replica, each in its own rung and with 25 s on one core. It found 43, and called none safe. It ran out of time on
+`batch-mixes-slots`, `outbid-vote-is-no-vote` and `promises-answer-reads`. The ladder finds the last two only by sampling.
 
 ## What failed, and wrong guesses
 
