@@ -1,4 +1,4 @@
-# The largest claims of docs/checker.md that fit in a few minutes. The first three are
+# The largest claims of docs/checker.md that fit in a few minutes. The first four are
 # proved twice: by the search, and from its certificate by a fresh process.
 #: lane computing
 #: least 16
@@ -31,6 +31,7 @@ disproved='--proposers 1 --reads 1 --one-reader --crashes 0 --prompt --no-joins 
 # One search alone leaves many cores idle, but each needs gigabytes. It counts its threads as it starts, and more cores may come later.
 GOMAXPROCS=16 .ci/together $((VERDICT_CI_CORES / 10)) <<-END
 	certify --replicas 5 --proposers 3 --crashes 2
+	certify --replicas 5 --proposers 3 --retries 1 --crashes 0 --prompt --no-joins --cases
 	certify --replicas 5 --proposers 2 --retries 1 --crashes 1 $cheaper
 	certify --replicas 5 --proposers 2 --crashes 0 --disk-losses 1 $cheaper
 	check --replicas 3 --proposers 2 --crashes 0 --disk-losses 1

@@ -43,7 +43,8 @@ was proved, what was only sampled, and what was left out.
 
 Five replicas with three proposers and two crashes imply --restarted and --no-joins,
 unless either is given. The report then says RESTRICTED, and the smaller sizes
-that come first are searched without them.
+that come first are searched without them. To lift both, give --restarted=false
+--memory 32 --budget 2h; that takes nearly two hours of processor time.
 
 It exits 0 if all is safe and complete within the bounds that it prints, 3 after
 writing the trace of a violation, and 4 if it ran out of time or memory, or only sampled.

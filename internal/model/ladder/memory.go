@@ -7,7 +7,7 @@ import (
 )
 
 // DefaultSearchGiB is three quarters of the machine's memory, up to what the
-// largest search in docs/checker.md needs.
+// largest search in CI needs.
 func DefaultSearchGiB() float64 {
 	const most, ifUnknown = 22, 12
 	var totalKiB int

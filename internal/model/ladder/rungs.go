@@ -359,7 +359,8 @@ func scouting(s Scenario) []rung {
 	return []rung{{Scenario: s, samples: 2 * swarmSamples}}
 }
 
-// NeedsRestrictions reports whether s is so large that it has been proved only with Restarted and NoJoins.
+// NeedsRestrictions reports whether s is so large that, without Restarted and NoJoins, its proof outgrows the default
+// budgets of time and memory (journal/five-by-three.md).
 func NeedsRestrictions(s Scenario) bool {
 	return s.Replicas == 5 && s.Proposers > 2 && s.Crashes > 1
 }
