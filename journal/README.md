@@ -124,7 +124,8 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | entry | what came of it | a guess that was wrong |
 |---|---|---|
 | [Choosing the search](choosing-the-search.md) | Store sets of each node's states, since trying schedules one by one would take 700 years; later, one entry point, four more networks and one search fewer | Five replicas and three proposers will need 60 million states. |
-| [The stateless search](stateless-search.md) | A second search by another method: 6,736 runs stand for about 1e27 | Detecting races between messages saves the most. |
+| [The stateless search](stateless-search.md) | A second search by another method: 6,736 runs stand for about 1e27; later it finished five replicas and three proposers | Detecting races between messages saves the most. |
+| [Five by three, unrestricted](five-by-three.md) | A proof with two crashes and no shortcut, in 106 minutes of processor time, and one with a retry | Lifting the restrictions will multiply the boxes by 1.8. |
 | [A lost disk at five replicas](proof-by-cases.md) | A proof by case analysis, which also finds a real bug of ours in 77 s | Merging states that behave alike will be the large saving. |
 | [Comparing Go values](comparing-go-values.md) | Nodes are never copied, and what cannot be compared is refused; small searches take two to three times as long | A verifier that shares nothing with the search makes "safe" certain. **Broken programs were called safe.** |
 | [Finding bugs beyond a complete search](finding-deep-bugs.md) | Random runs that start from rare states found planted bugs 123 times, against 4 | Tuning the sampler's settings will help. |

@@ -57,7 +57,8 @@ A second reader wrote eleven bugs without seeing the planted ones, and ran the r
 | A forgotten promise counts for a seal. | A lemma finds it within 2,500 samples at five replicas with a move, with each of four seeds. No sample has taken it as far as a broken promise. The proof by cases does that in 8 s, but had not ended in a minute on sound code. |
 
 `Replica.Knows` only chooses where a request goes, and the replica still gives the answer, so it needs no rung.
-To make room, a plain check takes fewer runs of the widest mixes, and leaves out progress at five replicas. By the rungs' earlier times that saves about 80 of 1,450 processor seconds. We did not time it again.
+To make room, a plain check takes fewer runs of the widest mixes, and leaves out progress at five replicas. By the rungs' earlier times that saves about 80 of 1,450 processor seconds. 
+With the rungs that came later, a plain check has 727, and took 1,221 processor seconds and 2.3 GiB, in one run that shared its five cores with another search.
 
 ## What each change gained
 

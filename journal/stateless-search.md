@@ -109,9 +109,10 @@ Single runs of the last search alone, with neither `--restarted` nor `--no-joins
 |---|--:|--:|--:|--:|
 | 3 x 2, a crash | 23,600 | 1,028 | 4.6 s | 3.5 s |
 | 5 x 2 | 963,414 | 9,558 | 17.2 s | 3.9 s |
-| **5 x 3** | ESTNO | **6,330,121** | | **698 s**, in 5.5 GiB |
+| **5 x 3** | unfinished | **6,330,121** | | **698 s**, in 5.5 GiB |
 
-ESTTEXT
+**5 x 3 with two crashes has not been searched in this way.** Knuth's estimate of the reduced tree, from populations of 40 probes, is 36 million runs, with both restrictions. That would take some hours of processor time.
+For no crash, with the same restrictions, it gave 4.8 million runs, and 90 million without outlooks. These estimates rest on 9 to 42 populations, and tend to be low.
 
 Of the 698 s, outlooks take 48% and macro-steps 35%. The count of runs may vary, since no run is ended while its outlook holds a goal that has yet to be reached.
 
