@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -36,8 +37,11 @@ func (l *link) noteDenial() {
 }
 
 // denial returns a node's reason if most of the first nodes that the call could
-// use refuse the credential. A few may only be late to learn of a new one.
+// use refuse the credential. A few may only be late to learn of a new one. Nor is a call denied while a node is at work on it.
 func (call *call) denial() (reason error) {
+	if slices.ContainsFunc(call.attempts, func(a *attempt) bool { return a.id != 0 && !a.withdrawn() }) {
+		return nil
+	}
 	links := call.replicas(nil)
 	endpoints := call.client.endpoints
 	links = append(links, endpoints[:min(len(endpoints), paxos.MaxSeats-len(links))]...)
