@@ -76,6 +76,29 @@ scenarios, went behind the tag `heavy`. The tag `long` would not do: it also mul
 A third is system time. The largest waste that we saw is in `store.Open`, whose filter made up 14 GB of what the node's tests allocate.
 That filter has since gone, and the tests then took 226 s on two cores of a busy machine.
 
+## Two minutes on four cores
+
+By 0.4.0 the tests had grown again. We ran each test of the seventeen costliest packages alone, and took its processor time with that of its children. The machine was crowded, so the seconds are high.
+
+| `go test ./...`, already compiled | processor, s |
+|---|--:|
+| before, without the client packages and without linking | about 770 |
+| after moving 157 tests of about a second or more behind `heavy`, without linking | 388 |
+| the same with linking | 445 |
+
+With the client packages, `sdk/conformance` had added some 1,300 s in an earlier measurement. It now needs the tag too, which the job `clients` gives it. The examples still try each package in a plain run.
+
+On four cores of its own, without root and with the client packages, the run then took 127 s and 383 processor seconds. Go runs only four packages at once there, so tests that wait also count, and `internal/store` ended last.
+With 22 more of those moved, it took **118 s and 369 processor seconds,** and the longest package took 51 s. Each figure is one run, and the margin is small. In the last one a test failed, for a fault that the Go client had gained that day, and which `b5d05c1c` mends.
+
+Two changes lose nothing. The tests of restores run side by side, which took their package from 46 to 24 s on the crowded machine. And a package runs at most three tests for each core, which matters only below four cores.
+
+**CI runs the same tests.** No build constraint changed. We compared the results of the job `test`, before and after, test by test. Each test that it now skips is in a package of the job `heavy`, and ran and passed with that tag.
+That job gains six packages, and so repeats their light tests, which take about 30 processor seconds. The job `test` loses about 380.
+
+*Wrong guess: the tests share some large waste.* Profiles of `internal/node` and `internal/server` are flat. The largest single item is the table of places that each node allocates, at 6% of the server's tests. Five real nodes cost about a second to start,
+and a command 25 ms. So little was made cheaper: **a plain run now checks about 180 fewer of its 1,930 tests.**
+
 ## Stricter
 
 - Each use of `known.Race` has a ceiling. The ceilings of `test/deadlines` come from the worst runs in the audits and in [this entry](bugs/crowd-after-an-outage.md).
