@@ -5,7 +5,7 @@
 The proof for five replicas, three proposers and two crashes needed `--restarted` and `--no-joins`, and had no retry. The goal was to lift both restrictions
 within 100 minutes of processor time and 32 GiB, with a certificate that verifies, and then to add a retry.
 
-**The restrictions are lifted, but the search took 106 minutes, and `verdict verify` 30 more.** A retry is proved only with `--prompt`, and with no crash.
+**The restrictions are lifted, but the search took 106 minutes, and `verdict verify` 30 more.** A retry is proved only with `--prompt` and `--no-joins`, and with no crash.
 All times here are processor time, from single runs on five cores of a shared machine. "5x3" is five replicas and three proposers.
 
 ## What the restrictions save
@@ -35,6 +35,7 @@ The profile was flat, and much of it was waiting for memory. Each row adds one c
 | fetch the edges of 16 states at once, look effects up in an array, and skip steps that stay in their state | 163 s |
 
 The last three were not timed apart. The verifier has them too. Huge pages gained 10% on a smaller search, of 3x3 with two crashes.
+CI's seven smaller proofs at three replicas took 516 s in all, against the 620 s that the manual had. Those runs were on different days, and two of the seven were slower.
 
 | not built | why |
 |---|---|
@@ -77,6 +78,7 @@ These have no crash, and `--prompt`:
 | 5x2, a retry, `--no-joins` | by cases | 68 abstract states | 3 s |
 | 5x3, no retry, `--no-joins` | by cases | 497 abstract states | 15 s |
 | **5x3, a retry, `--no-joins`** | by cases | 4,654 abstract states, 2,444 alarms | 353 s, and 98 s to verify |
+| 5x3, a retry, with joins | by cases | 7,775 abstract states, of which 115 were left | **unfinished** at its budget, after 1,150 s |
 
 CI repeats the one at 5x3 with a retry and `--no-joins`. We did not try a retry with a crash, or with flushes in two steps. Without a retry, the proof by cases had [needed over 1,200 s](proof-by-cases.md#what-it-does-not-do) for such flushes, against 15 s here.
 At that ratio a retry would take eight hours.

@@ -116,7 +116,7 @@ For no crash, with the same restrictions, it gave 4.8 million runs, and 90 milli
 
 Of the 698 s, outlooks take 48% and macro-steps 35%. The count of runs may vary, since no run is ended while its outlook holds a goal that has yet to be reached.
 
-We planted eleven mistakes in the outlooks. The 400 random programs and the traps caught ten. One survived: looking out from only the first of a node's possible states. It now has two traps.
+With outlooks, every mix of the other reductions agreed with brute force on 5,000 random programs. We planted eleven mistakes in the outlooks. The 400 random programs and the traps caught ten. One survived: looking out from only the first of a node's possible states. It now has two traps.
 The search was also given 46 planted bugs of the replica, each in its own rung and with 25 s on one core. It found 43, and called none safe. It ran out of time on
 `batch-mixes-slots`, `outbid-vote-is-no-vote` and `promises-answer-reads`. The ladder finds the last two only by sampling.
 
