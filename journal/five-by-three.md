@@ -35,7 +35,7 @@ The profile was flat, and much of it was waiting for memory. Each row adds one c
 | fetch the edges of 16 states at once, look effects up in an array, and skip steps that stay in their state | 163 s |
 
 The last three were not timed apart. The verifier has them too. Huge pages gained 10% on a smaller search, of 3x3 with two crashes.
-CI's seven smaller proofs at three replicas took 516 s in all, against the 620 s that the manual had. Those runs were on different days, and two of the seven were slower.
+CI's seven smaller proofs at three replicas took 518 s in all, against the 620 s that the manual had. Those runs were on different days, and two of the seven were slower.
 
 | not built | why |
 |---|---|
