@@ -57,7 +57,8 @@ The Go client refuses nothing, so it serves its backlog until that times out, af
 - *A page can give up the core after every 16 records.* The first second's p99 became 41 and 43 ms, against 6 and 9. Probably some pages are filled with a group locked.
 - *It can do so only between look-ups on the disk.* The worst second had 7.8 and 5.3 ms, against 6.0 and 12, which is within the noise. Neither was committed.
 
-**After a long freeze the backlog is gone in 3 to 4 s, and the p99 then stays at 2.5 times the healthy one.** We have not shown why. Merges and repair are put off for just 7 s, and so resume in the seconds that are judged. The healthy seconds are also those of a store that is nearly empty.
+**After a long freeze the backlog is gone in 3 to 4 s, and the p99 then stays at 2.5 times the healthy one.** Merges and repair are put off for 7 s, and so resume in just the seconds that are judged.
+Put off for 20 s, they left 1.2 and 1.5 times, in two runs. Two runs without any fault had 1.2 and 1.5 times in those seconds too. We kept the 7 s, since a longer wait only moves that cost, and leaves replicas further behind.
 
 **The other set is very slow only in the sender that also holds the backlog:** see [its entry](sparing-the-other-sets.md). At a client with its own core, seconds far from any fault had 13 to 18 ms too, so this machine cannot show whether the rest is within twice.
 
