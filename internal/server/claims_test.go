@@ -3,6 +3,7 @@ package server_test
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -98,18 +99,75 @@ func TestAClaimKeepsToRightsIdentitiesAndRates(t *testing.T) {
 func TestASealKeepsHoldersAndARetirementTakesOnlyItsOwnNames(t *testing.T) {
 	t.Parallel()
 	a, b, _ := startCluster(t)
-	order := func(what string) {
-		eventually(t, "the order has ended", func() bool { return a.order("/v1/books/"+what+"?prefix=day/", "").says(`"receipt"`) })
-	}
 	a.claim("A", "a", "day/1").is(201, wonBy("A"))
-	order("seal")
+	a.finishOrder("seal", "day/")
 	b.claim("A", "a", "day/1").is(201, wonBy("A"))
 	b.claim("B", "b", "day/1").is(200, lostTo("day/1", "A"))
 	b.claim("B", "b", "day/2").isProblem(410, "sealed")
 	b.claim("B", "day/2", "z").isProblem(410, "sealed")
 	b.get("/v1/claims/day/2").isProblem(410, "sealed")
-	order("retire")
+	a.finishOrder("retire", "day/")
 	eventually(t, "it is retired", func() bool { return b.claim("A", "a", "day/1").says("problem:retired") })
 	b.claim("C", "a").is(200, lostTo("a", "A"))
 	b.claim("C", "b", "z").is(201, wonBy("C"))
+}
+
+// fateUnderZ is the slot of a claim's fate, and winOf its value if that claim has won.
+var fateUnderZ = "z\x1fc" + strings.Repeat("0", 40)
+
+func winOf(owner string) string {
+	return fmt.Sprintf("\x03won\x20%032d%c%s\x00\x00", 0, len(owner), owner)
+}
+
+// The import stands for a claim that has put its intents and won, and whose holders a seal overtakes.
+func TestAWinThatASealOvertookIsExportedAndOutlivesItsLastName(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	win := winOf("secret")
+	a.importSlots("day/1\x1fc00000000", fateUnderZ+"secret", fateUnderZ, win)
+	a.finishOrder("seal", "day/")
+	holderLine, _ := json.Marshal(map[string]string{"slot": "day/1\x1fc", "value": win})
+	isWhole := func() {
+		t.Helper()
+		if lines := a.exportOf("day/"); strings.Count(lines, strings.Trim(string(holderLine), "{}")) != 1 {
+			t.Errorf("the export does not have the holder once: %s", lines)
+		}
+	}
+	b.get("/v1/claims/day/1").has(`"owner":"secret"`)
+	isWhole()
+	a.finishOrder("retire", "z")
+	eventually(t, "it is retired", func() bool { return b.get("/v1/claims/z").says("problem:retired") })
+	b.get("/v1/claims/day/1").has(`"owner":"secret"`)
+	b.claim("B", "day/1").is(200, lostTo("day/1", "secret"))
+	isWhole()
+	a.finishOrder("retire", "day/")
+	eventually(t, "the owner is erased", func() bool { return !strings.Contains(a.exportOf(""), "secret") })
+}
+
+func (m *member) importSlots(slotsAndValues ...string) {
+	m.t.Helper()
+	var lines []map[string]string
+	for pair := range slices.Chunk(slotsAndValues, 2) {
+		lines = append(lines, map[string]string{"slot": pair[0], "value": pair[1], "key": "chain"})
+	}
+	body, _ := json.Marshal(lines)
+	m.askInHTTP1("POST", "/v1/import", string(body)).has(`"conflicts":[]`)
+}
+
+func (m *member) finishOrder(what, prefix string) {
+	m.t.Helper()
+	eventually(m.t, "the order has ended", func() bool { return m.order("/v1/books/"+what+"?prefix="+prefix, "").says(`"receipt"`) })
+}
+
+// exportOf returns the first page of every group.
+func (m *member) exportOf(prefix string) (pages string) {
+	m.t.Helper()
+	for group := 0; ; group++ {
+		page := m.get(fmt.Sprintf("/v1/export?group=%d&prefix=%s", group, prefix))
+		if page.says("give a group") {
+			return pages
+		}
+		page.has(`"decisions"`)
+		pages += page.body
+	}
 }

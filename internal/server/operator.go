@@ -223,6 +223,10 @@ func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
 			page.Decisions = append(page.Decisions, admin.Decision{Slot: entry.Slot, Proposal: entry.Record.Proposal})
 		}
 	}
+	if page.Decisions, err = a.withMissingHolders(r.Context(), prefix, query.Get("after"), page.Decisions); err != nil {
+		problem.Unavailable.Because("%v", err).ServeHTTP(w, r)
+		return
+	}
 	writeJSON(w, page.ForJSON())
 }
 

@@ -73,6 +73,13 @@ var scenarios = []scenario{{
 	budgets: map[string]int{"retire": 1},
 	goals:   []string{"D lost", "C won", "C retired"},
 }, {
+	name:    "seal-and-retire",
+	nodes:   [][]task{{"A:xy"}, {"?x", "?x"}},
+	closes:  "x",
+	retires: "y",
+	budgets: map[string]int{"seal": 1, "retire": 1},
+	goals:   []string{"A won", "A sealed", "A retired", "?x won", "?x sealed"},
+}, {
 	name:    "import",
 	before:  []task{"A:xy"},
 	nodes:   [][]task{{"A:xy"}},
@@ -147,6 +154,7 @@ var plantedBugs = []struct{ name, file, right, wrong, scenario, words string }{
 	{"a winner's retry trusts its fate", "claim.go", "n.stands != win", "n.stands.Outcome == Free", "restore", "held twice"},
 	{"a sealed name is taken on trust", "claim.go", "return !n.sealed })", "return true })", "restore", "held twice"},
 	{"a holder is told before it is written", "names.go", "held.writeHolders(s)", "held[:0].writeHolders(s)", "reader", "held twice"},
+	{"a win on a sealed name gets no proof", "names.go", "held.writeProofs(s)", "held[:0].writeProofs(s)", "seal-and-retire", "lost a holder|retired for no reason"},
 	{"a former winner is told that it holds none", "claim.go", "all.heldBy(id) >= 0 || ", "", "import", "holds none|loses to no rival"},
 }
 

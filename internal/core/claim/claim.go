@@ -3,6 +3,7 @@
 //   - format.go: a name has a row of intents and a holder, and each attempt of a claim has a fate
 //   - claim.go: the attempts of a claim
 //   - names.go: going along the intents of some names
+//   - sealed.go: keeping a win that a seal has overtaken
 //
 // An intent points to the fate of an attempt. An attempt wins only if it has an intent on every name, and an intent is proposed
 // only after all earlier ones of its name have failed. So no two claims win one name. An attempt that is in the way is made to yield,
@@ -95,7 +96,7 @@ func (all names) try(s Slots, slot string, win record) (_ []chain.Slot, err erro
 	stops := func(n *name) bool { return n.stands.Outcome != Free && n.stands.Claim != win.Claim }
 	err = all.open(true).look(s) // an intent from before a seal must not win after it
 	for left := all.open(false); err == nil && len(left) > 0 && !slices.ContainsFunc(all, stops); {
-		left, err = left.step(s, slot)
+		left, err = left.step(s, slot+win.Owner)
 	}
 	if err != nil {
 		return nil, err

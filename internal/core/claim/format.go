@@ -75,9 +75,23 @@ func fateSlot(last, id string, attempt uint32) string {
 	return fmt.Sprintf("%s%s%s%08x", last, chain.ClaimTag, id, attempt)
 }
 
+// proofName has the proofs of wins that a seal has overtaken: see sealed.go.
+const proofName = "verdict-claims"
+
+func proofSlot(fate string) string { return holderSlot(proofName) + fate[len(fate)-fateDigits:] }
+
+// fateDigits is the length of the id and the attempt that end the name of a fate's slot.
+const fateDigits = 2*chain.KeyBytes + 8
+
+// splitIntent returns the two parts of an intent: the slot of an attempt's fate, and the owner of its claim.
+func splitIntent(intent string) (fate, owner string) {
+	end := min(strings.Index(intent, chain.ClaimTag)+len(chain.ClaimTag)+fateDigits, len(intent))
+	return intent[:end], intent[end:]
+}
+
 // idIn returns the id in the name of a fate's slot, or "" for any other slot.
 func idIn(slot string) string {
-	if _, digits, _ := strings.Cut(slot, chain.ClaimTag); len(digits) == 2*chain.KeyBytes+8 && chain.IsSlot(slot) {
+	if _, digits, _ := strings.Cut(slot, chain.ClaimTag); len(digits) == fateDigits && chain.IsSlot(slot) {
 		return digits[:2*chain.KeyBytes]
 	}
 	return ""

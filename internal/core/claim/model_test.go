@@ -34,9 +34,12 @@ type scenario struct {
 	before  []task
 	nodes   [][]task
 	closes  string // the name that may be sealed or retired
+	retires string // the name that may be retired, if that is another
 	budgets map[string]int
 	goals   []string
 }
+
+func (s *scenario) retirable() string { return cmp.Or(s.retires, s.closes) }
 
 // maxAttempts bounds the search: a claim that is always quicker than its rival can be made to yield for ever. Its node then dies.
 const maxAttempts = 3
@@ -61,6 +64,7 @@ type node struct {
 	task    int  // how many it has ended
 	sealed  bool // when the call began, one of its names was sealed and not won, and no proposal was late
 	held    bool // when the question began, its name had been won
+	told    bool // when the question began, somebody had been told its holder
 	excused bool // when the call began, an unanswered claim may have had an intent whose fate is retired later
 	results []chain.Slot
 	ops     []chain.Op // that it waits for; a wait is {slot, waiting}
@@ -205,7 +209,7 @@ func (w *world) Act(env *check.Env, action string) {
 	case "seal":
 		w.sealed = w.scenario.closes
 	case "retire":
-		w.retired = w.scenario.closes
+		w.retired = w.scenario.retirable()
 	case "lose":
 		delete(w.slots, slices.Sorted(maps.Keys(w.slots))[j])
 		if w.lost++; w.lost > 1 { // then only this cluster's own answers bind it
@@ -217,8 +221,9 @@ func (w *world) Act(env *check.Env, action string) {
 		env.Reach("a proposal wins late")
 	case "call":
 		w.began, n.sealed, n.held = true, w.sealed != "" && strings.Contains(w.taskOf(i).names(), w.sealed) && len(w.winners(w.sealed)) == 0 && len(w.late) == 0, !w.taskOf(i).isClaim() && len(w.winners(w.taskOf(i).names())) > 0
+		n.told = !w.taskOf(i).isClaim() && cmp.Or(w.told[w.taskOf(i).names()], "nobody") != "nobody"
 		for t := range w.ids {
-			n.excused = n.excused || w.scenario.budgets["retire"] > 0 && strings.HasSuffix(string(t), w.scenario.closes) && !w.settled[t]
+			n.excused = n.excused || w.scenario.budgets["retire"] > 0 && strings.HasSuffix(string(t), w.scenario.retirable()) && !w.settled[t]
 		}
 		w.run(env, i)
 	case "crash", "die":
@@ -292,7 +297,7 @@ func (w *world) run(env *check.Env, i int) {
 			}
 			n.ops, n.found, n.done = slots.ops, make([]chain.Slot, len(slots.ops)), 0
 			for j, op := range n.ops {
-				if name, _ := chain.NameOf(op.Slot); w.peek(op.Slot).State != chain.Undecided && (name != w.scenario.closes || w.scenario.budgets["retire"] == 0) {
+				if name, _ := chain.NameOf(op.Slot); w.peek(op.Slot).State != chain.Undecided && (name != w.scenario.retirable() || w.scenario.budgets["retire"] == 0) {
 					n.found[j], n.done = w.peek(op.Slot), n.done|1<<j // it would find the same at any later time
 				}
 			}
@@ -389,6 +394,8 @@ func (w *world) judgeHolder(a Answer, n *node) {
 		require(!n.sealed, "%s is called free, and was sealed", a.Name)
 		require(!n.held || w.lost > 1, "%s is called free, and had been won", a.Name)
 	default:
-		require(a.Name == w.retired || w.retired != "" && n.excused, "%s is called %s for no reason", a.Name, a.Outcome)
+		require(a.Name == w.retired || !n.told, "%s has lost a holder that was told", a.Name)
+		unheld := a.Name == w.sealed && len(w.winners(a.Name)) == 0 // it gets 410 either way: a known issue
+		require(a.Name == w.retired || w.retired != "" && (n.excused || unheld), "%s is called %s for no reason", a.Name, a.Outcome)
 	}
 }

@@ -1,6 +1,7 @@
 package claim
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -12,6 +13,7 @@ type name struct {
 	name   string
 	stands record // its holder, or why it can have none
 	sealed bool   // the slot of its holder is void
+	proof  string // the slot that shows the win, if an intent has led to it
 	next   uint32 // the intents before this one have failed,
 	unsure bool   // unless the last of them has a retired fate. Only a further intent can then show that it has failed.
 	owed   bool   // The last of them has failed, and is no release.
@@ -113,9 +115,16 @@ func (ns names) step(s Slots, mine string) (left names, _ error) {
 			rivals[found[i].Value] = append(rivals[found[i].Value], n)
 		}
 	}
-	slots := slices.Sorted(maps.Keys(rivals))
+	intents := slices.Sorted(maps.Keys(rivals))
+	slots, owners := make([]string, len(intents)), make([]string, len(intents))
+	for i, intent := range intents {
+		slots[i], owners[i] = splitIntent(intent)
+	}
+	mine, _ = splitIntent(mine)
 	// A reader leaves an open attempt alone, unless it must say whether a sealed name will ever be held.
 	if found, err = fates(s, slots, mine, mine != "" || ns[0].sealed); err != nil {
+		return nil, err
+	} else if found, err = withProofs(s, slots, found); err != nil {
 		return nil, err
 	}
 	var held names
@@ -124,9 +133,10 @@ func (ns names) step(s Slots, mine string) (left names, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		for _, n := range rivals[slot] {
+		for _, n := range rivals[intents[i]] {
 			if fate.Outcome == Won {
-				n.stands, held = fate, append(held, n)
+				fate.Owner = cmp.Or(fate.Owner, owners[i])
+				n.stands, n.proof, held = fate, slot, append(held, n)
 			} else if fate.Outcome != Free {
 				n.unsure = found[i].State == chain.Gone
 				n.next, n.owed, left = n.next+1, !n.unsure, append(left, n)
@@ -134,6 +144,8 @@ func (ns names) step(s Slots, mine string) (left names, _ error) {
 		}
 	}
 	if err := held.writeHolders(s); err != nil {
+		return nil, err
+	} else if err := held.writeProofs(s); err != nil {
 		return nil, err
 	}
 	return left, left.skip(s)

@@ -1,0 +1,74 @@
+package claim
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/verdict-project/verdict/internal/core/chain"
+)
+
+// A seal can come between a name's intent and its holder. The claim may still win, and only its fate shows that, under another name.
+// So before anybody is told, the fate is copied to a slot that outlives that name: its proof. A proof has no owner, since it is
+// not erased with the names. The intent has that.
+
+// writeProofs takes names whose intents have won.
+func (ns names) writeProofs(s Slots) error {
+	var ops []chain.Op
+	for _, n := range ns {
+		win := n.stands
+		win.Owner = ""
+		if op := (chain.Op{Slot: proofSlot(n.proof), Value: win.encode()}); n.sealed && !strings.HasPrefix(n.proof, holderSlot(n.name)) && !slices.Contains(ops, op) {
+			ops = append(ops, op)
+		}
+	}
+	_, err := s.Do(ops...)
+	return err
+}
+
+// withProofs returns found with a proof in place of each retired fate that has one. It changes slots to match.
+func withProofs(s Slots, slots []string, found []chain.Slot) ([]chain.Slot, error) {
+	var ops []chain.Op
+	var retired []int
+	for i, slot := range slots {
+		if found[i].State == chain.Gone {
+			ops, retired = append(ops, chain.Op{Slot: proofSlot(slot)}), append(retired, i)
+		}
+	}
+	proofs, err := s.Do(ops...)
+	found = slices.Clone(found)
+	for j, proof := range proofs {
+		if proof.State == chain.Decided {
+			slots[retired[j]], found[retired[j]] = ops[j].Slot, proof
+		}
+	}
+	return found, err
+}
+
+// MissingHolders returns the holders that a page of an export must add: those of sealed names whose wins only a slot outside the
+// prefix shows. The page has its slots in order, and follows the slot after. Each holder's key is the slot before which it belongs.
+func MissingHolders(s Slots, prefix, after string, page []string) (map[string]chain.Op, error) {
+	var all names
+	first := map[*name]string{}
+	for _, slot := range page {
+		text, _ := chain.NameOf(slot)
+		if holder := holderSlot(text); prefix != "" && after < holder && len(slot) == len(intentSlot(text, 0)) && strings.HasPrefix(slot, holder) {
+			all = append(all, &name{name: text})
+			first[all[len(all)-1]] = slot
+		}
+		after = slot
+	}
+	missing := map[string]chain.Op{}
+	for some := range slices.Chunk(all, MaxNames) {
+		if _, err := some.readHolders(s); err != nil {
+			return nil, err
+		} else if err := some.open(true).look(s); err != nil {
+			return nil, err
+		}
+		for _, n := range some {
+			if n.proof != "" && !strings.HasPrefix(n.proof, prefix) {
+				missing[first[n]] = chain.Op{Slot: holderSlot(n.name), Value: n.stands.encode()}
+			}
+		}
+	}
+	return missing, nil
+}

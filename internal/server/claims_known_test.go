@@ -1,0 +1,89 @@
+//go:build known
+
+package server_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/lab/known"
+)
+
+// In these tests an import stands for a claim that has come only so far.
+
+func TestKnownIssueADeadClaimWhoseLastNameIsRetiredBlocksItsOtherNames(t *testing.T) {
+	a, _, _ := startCluster(t)
+	a.importSlots("x\x1fc00000000", fateUnderZ+"A")
+	a.finishOrder("retire", "z")
+	eventually(t, "it is retired", func() bool { return a.get("/v1/claims/z").says("problem:retired") })
+	var broken error
+	if got := a.claim("B", "x"); !got.says(wonBy("B")) {
+		got.isProblem(410, "retired")
+		broken = errors.New("a name that nobody holds or has retired gets 410")
+	}
+	known.Issue(t, broken)
+}
+
+func TestKnownIssueASealedNameOfAFailedClaimIsLaterCalledRetired(t *testing.T) {
+	a, _, _ := startCluster(t)
+	a.importSlots("x\x1fc00000000", fateUnderZ+"A")
+	a.finishOrder("seal", "x")
+	a.get("/v1/claims/x").isProblem(410, "sealed")
+	a.finishOrder("retire", "z")
+	eventually(t, "it is retired", func() bool { return a.get("/v1/claims/z").says("problem:retired") })
+	var broken error
+	if got := a.get("/v1/claims/x"); !got.says("problem:sealed") {
+		got.isProblem(410, "retired")
+		broken = errors.New("a name that was sealed without a holder is now called retired")
+	}
+	known.Issue(t, broken)
+}
+
+func TestKnownIssueALoserWhoseRivalAnImportLacksGets410AndLaterAnotherAnswer(t *testing.T) {
+	a, _, _ := startCluster(t)
+	old, _, _ := startCluster(t)
+	old.claim("A", "x").is(201, wonBy("A"))
+	old.claim("B", "x", "z").is(200, lostTo("x", "A"))
+	_, line, _ := strings.Cut(old.exportOf("z"), `{"slot"`)
+	line, _, _ = strings.Cut(line, "}")
+	a.askInHTTP1("POST", "/v1/import", `[{"slot"`+line+`}]`).has(`"conflicts":[]`)
+	first := a.claim("B", "x", "z")
+	a.claim("C", "x").is(201, wonBy("C"))
+	a.claim("B", "x", "z").is(200, lostTo("x", "C"))
+	var broken error
+	if first.says("problem:retired") {
+		broken = errors.New("a claim got 410, and later that it has lost")
+	}
+	known.Issue(t, broken)
+}
+
+func TestKnownIssueAWinThatASealOfEverythingOvertookIsLostWithItsLastName(t *testing.T) {
+	a, _, _ := startCluster(t)
+	a.importSlots("day/1\x1fc00000000", fateUnderZ+"A", fateUnderZ, winOf("A"))
+	a.finishOrder("seal", "day/")
+	a.finishOrder("seal", "verdict-") // which a seal of everything includes
+	a.get("/v1/claims/day/1").has(`"owner":"A"`)
+	a.finishOrder("retire", "z")
+	eventually(t, "it is retired", func() bool { return a.get("/v1/claims/z").says("problem:retired") })
+	var broken error
+	if got := a.get("/v1/claims/day/1"); !got.says(`"owner":"A"`) {
+		got.isProblem(410, "retired")
+		broken = errors.New("a name that is not retired has lost its holder")
+	}
+	known.Issue(t, broken)
+}
+
+func TestKnownIssueAListingLacksAHolderThatASealOvertook(t *testing.T) {
+	a, _, _ := startCluster(t)
+	a.importSlots("day/1\x1fc00000000", fateUnderZ+"A", fateUnderZ, winOf("A"))
+	a.finishOrder("seal", "day/")
+	a.get("/v1/claims/day/1").has(`"owner":"A"`)
+	listing := a.get("/v1/decisions?prefix=day/")
+	listing.has(`day/1\u001fc00000000"`)
+	var broken error
+	if !listing.says(`day/1\u001fc"`) {
+		broken = errors.New("the listing of a sealed prefix has only the intent of a name that is held")
+	}
+	known.Issue(t, broken)
+}
