@@ -11,7 +11,7 @@ A claim is three kinds of ordinary slots. Paxos does not know of them, and no re
 
 | slot | value |
 |---|---|
-| NAME U+001F `c` INDEX | an *intent*: the name of the slot that has the fate of one attempt. Indexes run from 0. A *release* is an intent of no attempt. |
+| NAME U+001F `c` INDEX | an *intent*: the name of the slot that has the fate of one attempt, and the claim's owner. Indexes run from 0. A *release* is an intent of no attempt. |
 | LAST U+001F `c` ID ATTEMPT | the attempt's *fate*: won, lost, sealed, retired or yielded. LAST is the claim's last name in byte order. |
 | NAME U+001F `c` | the name's *holder*: a copy of the fate that has won it |
 
@@ -29,10 +29,10 @@ An attempt reads the holders, puts an intent on every name, and proposes its fat
 
 | | |
 |---|---|
-| rights | A claim needs the right to propose for every name, and is refused whole without it. To ask for a holder needs the right to read. Only the winner's identity is told that it won. Whoever may list a name sees the last name of each claim on it. |
+| rights | A claim needs the right to propose for every name, and is refused whole without it. To ask for a holder needs the right to read. Only the winner's identity is told that it won. Whoever may list a name sees the owner and the last name of each claim on it. |
 | rate limits | A claim counts as one proposal for each name. It is let in as one call, and the identity's next calls pay for the rest. |
-| seals | A holder stays, and a winner's retry wins. A claim on a sealed name without a holder gets `410`, and holds none. A claim that is in flight during the seal can still win by an earlier intent, which is then its only proof: a listing of the prefix has no holder for it. Whoever finds an open intent on a sealed name makes it yield, so "never held" is final. |
-| retirement and retention | A name goes whole, and every claim with it gets `410`. The claim's other names keep their holders. The fate is under the last name, which a rule by date retires last. An intent whose fate is retired means "unknown", and never "free". So a loser puts a release after each of its intents before it answers, as does any reader. Only a claim that died or was in flight when its last name was retired can leave such a name, which then gets `410` for ever. So does a name that was won during its seal. |
+| seals | A holder stays, and a winner's retry wins. A claim on a sealed name without a holder gets `410`, and holds none. A claim that is in flight during the seal can still win by an earlier intent, and a listing of the prefix then has no holder for it: [see below](#wins-that-a-seal-overtakes). Whoever finds an open intent on a sealed name makes it yield, so "never held" is final. |
+| retirement and retention | A name goes whole, and every claim with it gets `410`. The claim's other names keep their holders. The fate is under the last name, which a rule by date retires last. An intent whose fate is retired means "unknown", and never "free". So a loser puts a release after each of its intents before it answers, as does any reader. Only a claim that died or was in flight when its last name was retired can leave such a name, which then gets `410` for ever. So does a name that was won during a seal of everything. |
 | the feed and listings | They show the slots as they are, and a seal's digest covers them. Keys are hashed. |
 | export, import, backup | The slots are carried like those of a chain. A claim that was answered before the backup's time is whole in it. An export of one prefix has the holders of its names. An import overwrites no holder, and prints the conflict. |
 | a restore or a recovery with gaps | Nobody is told of a holder before the holder's slot has it, and a winner's retry checks every name again. So a cluster never gives a name two holders, whatever it has lost. A win that was told survives the loss of any one slot, since the holder and the intent with its fate each prove it. A name that has lost both is free, as any lost slot is, and the winner's retry takes it back. If a rival was quicker, that retry gets `410`, and neither "all" nor "none". So can one of two claims that race over a gap. A loser whose rival is lost gets `410` too, until the name is held again. |
@@ -57,7 +57,7 @@ Plain proposals pass no new code. In three runs each, in turn, `BenchmarkDecisio
 
 ## Checking it
 
-`go test -tags heavy ./internal/core/claim` searches fourteen scenarios completely, with 53 to 31,000 states each, and requires that sixteen planted bugs are found. The search ends a claim after three attempts.
+`go test -tags heavy ./internal/core/claim` searches fifteen scenarios completely, with 53 to 31,000 states each, and requires that seventeen planted bugs are found. The search ends a claim after three attempts.
 One seed in eight of the simulator makes claims. With claims drawn wherever they can be, 800 seeds passed.
 
 A second reader ran kills, freezes, seals, retirements, an upgrade, and imports that lacked up to half their lines. No name was held twice, but there were these faults:
@@ -74,6 +74,20 @@ Wrong guesses:
 
 - **A short wait for a rival will do.** It began at 250 ms and was cut to the time that the call had left. On slow disks every loser then stopped the one claim that was about to win.
 - **A name has few failed intents.** Each call began at the first, and kept no progress. So enough dead claimants would have blocked a name for ever.
+
+## Wins that a seal overtakes
+
+We took these for rare. But with 24 callers claiming one name under `b/` and one under `y/`, a seal of `b/` left 17 of 269 answered wins without a holder: most of the claims in flight.
+After an export of `b/` and an import, those names were "sealed without a holder". After a retirement of `y/` they got `410`. So a win that had been told was lost.
+
+No order of writes cures that. Two names can be sealed at any two moments, so what is stored under each cannot alone decide the claim. There are two changes instead:
+
+- **A proof.** Whoever finds that a sealed name is won copies the fate to the name `verdict-claims`, before anybody is told. A reader looks there when a fate is retired. That is one small slot for each such claim, kept for ever. So it has no owner, and the intent has that instead.
+- **An export of a prefix adds the holder,** if only a slot outside the prefix shows the win.
+
+In the same trial, none of 373 wins was then lost in either way. The scenario `seal-and-retire` checks the proof. A seal of everything also seals the proofs, which is a known issue.
+
+Two other cures were argued. To let holders pass a seal would change its digest afterwards. To close a prefix to new intents first, settle the open ones, and only then seal would also cure listings and `seal --all`, but needs a new stage of marker in the core.
 
 ## Options that lost
 

@@ -510,4 +510,19 @@ Fake pages in `internal/node` now state that their pull had no doubts, which the
 
 Three tests in `check/search/dpor_test.go` count the runs of a program that can break no promise, and one counts the states of Lamport's Paxos that a monitor is shown.
 [Outlooks](stateless-search.md#outlooks) end the first kind after one run, and may show a monitor more than can happen. So those four now turn outlooks off, and demand the same counts as before.
-With outlooks on, one new test demands that single run, and another that no state of Lamport's Paxos is missed. Every random program is searched both with and without them. This change has had no second reader.
+With outlooks on, one new test demands that single run, and another that no state of Lamport's Paxos is missed. Every random program is searched both with and without them.
+
+## A further reading of the changes above
+
+This reading covers the sections from "Two GOAWAYs" to "Counts of the stateless search". It compared the tests' sources, and ran none of the audit's scenes.
+
+| test | verdict |
+|---|---|
+| the listing, and the two GOAWAYs | As strict. The stopping server is now tried both with and without an answer to its ping. |
+| the audit's stop | Narrower, as said, and rightly: a node that still serves is no fault yet. The limit of 30 s and the exit code are kept. |
+| `doors` | As strict. Each route that it now passes over is a caller's. It only ever sent GET and POST, so it never saw a trim. |
+| `packages-once` | Slightly narrower. A takeover from a caller that was killed before it could report its run now passes for a skipped number. Every run that was reported is judged as before. |
+| the two known issues of links | Neither demanded more than that its bug shows, and both now have a ceiling. The one of lossy nodes stops at the first bad period, so its ceiling holds only for that one. |
+| sources of 0.2.0 | The two that are gone tested code that is gone, and the story that one copied remains. The catch-up's test now demands the safer outcome. |
+| `TestOnlyMemoryThatIsInUseGetsHugePages` and `TestTheKnownIssuesAndTheirScriptsNameEachOther` | They went with the huge pages and the scripts that they tested. |
+| the stateless search | As strict: the same counts of the same search. |
