@@ -46,17 +46,14 @@ type loop struct {
 
 // startLoops returns a loop for every two cores, since reading is under half of a node's work. It returns none where there are no loops.
 // Only a node's sole loop leads its rhythm, since the links of a larger node have more work than one goroutine can do.
-//
-// Ticks add a millisecond to a call. At 4,400 calls a second they would save a larger node only a tenth of a core, so its loops
-// begin them later (journal/waits-that-a-node-adds.md).
 func startLoops(rhythm *socket.Rhythm) (loops []*loop) {
-	count, ticksFrom := (process.Cores+1)/2, float64(socket.TicksFrom)
+	count := (process.Cores + 1) / 2
 	if count > 1 {
-		rhythm, ticksFrom = nil, 4*socket.TicksFrom
+		rhythm = nil
 	}
 	for range count {
 		l := new(loop)
-		if l.Loop = socket.NewLoop(func() { endBatch(&l.batch) }, rhythm, ticksFrom); l.Loop != nil {
+		if l.Loop = socket.NewLoop(func() { endBatch(&l.batch) }, rhythm); l.Loop != nil {
 			loops = append(loops, l)
 		}
 	}

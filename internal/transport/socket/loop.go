@@ -16,11 +16,10 @@ import (
 // Waking up costs a node more than a request does. So a loop that is woken often sleeps for a tick after each round, and no packet
 // wakes it meanwhile. journal/quiet-connections.md has the measurements.
 type Loop struct {
-	endBatch  func()
-	rhythm    *Rhythm // may be nil
-	ticksFrom float64
-	poller    poller
-	runs      atomic.Int64 // goroutines that it has had
+	endBatch func()
+	rhythm   *Rhythm // may be nil
+	poller   poller
+	runs     atomic.Int64 // goroutines that it has had
 
 	mu    sync.Mutex
 	conns []*Conn // those that the poller has, by descriptor
@@ -40,17 +39,16 @@ const (
 	roundConns = 64
 	// Tick is the shortest sleep that an idle Go process can make.
 	Tick = time.Millisecond
-	// TicksFrom is how many inputs a second make ticks worth their delay to a process that is short of cores.
-	TicksFrom = 1500
-	// A loop counts its inputs over tickingSpan.
-	tickingSpan = 100 * time.Millisecond
+	// A loop ticks for as long as it has had tickingInputs in each tickingSpan.
+	tickingInputs = 150
+	tickingSpan   = 100 * time.Millisecond
 )
 
 // NewLoop starts a loop, which calls endBatch after each round, and when a reader leaves. It may lead a rhythm, unless that is nil.
-// It ticks while it has ticksFrom inputs a second. It returns nil unless this is Linux, and the process has a descriptor to spare.
-func NewLoop(endBatch func(), rhythm *Rhythm, ticksFrom float64) *Loop {
+// It returns nil unless this is Linux, and the process has a descriptor to spare.
+func NewLoop(endBatch func(), rhythm *Rhythm) *Loop {
 	now := time.Now()
-	l := &Loop{endBatch: endBatch, rhythm: rhythm, ticksFrom: ticksFrom, polled: now, counted: now}
+	l := &Loop{endBatch: endBatch, rhythm: rhythm, polled: now, counted: now}
 	if !l.poller.open() {
 		return nil
 	}
@@ -104,7 +102,7 @@ func (l *Loop) beginRound(inputs int) {
 	l.polled, l.full = time.Now(), inputs == roundConns
 	l.lap, l.nextLap = l.nextLap, math.MaxInt64
 	if span := l.polled.Sub(l.counted); span >= tickingSpan {
-		l.ticking = float64(l.inputs) >= l.ticksFrom*span.Seconds()
+		l.ticking = time.Duration(l.inputs)*tickingSpan >= tickingInputs*span
 		l.counted, l.inputs = l.polled, 0
 		if l.ticking && !l.full && l.rhythm != nil {
 			l.rhythm.lead(l)

@@ -15,7 +15,7 @@ import (
 )
 
 func newLoop(t *testing.T) *socket.Loop {
-	l := socket.NewLoop(func() {}, nil, socket.TicksFrom)
+	l := socket.NewLoop(func() {}, nil)
 	t.Cleanup(l.Close)
 	return l
 }
@@ -176,7 +176,7 @@ func TestALoopKnowsHowLongItsConnectionsWaitForTheirTurns(t *testing.T) {
 
 func TestALoopsFirstInputIsNeitherACrowdNorLate(t *testing.T) {
 	began, rhythm := time.Now(), &socket.Rhythm{Beat: func() time.Duration { return 0 }}
-	l := socket.NewLoop(func() {}, rhythm, socket.TicksFrom)
+	l := socket.NewLoop(func() {}, rhythm)
 	t.Cleanup(l.Close)
 	near, far := pair(t)
 	read := make(chan struct{})

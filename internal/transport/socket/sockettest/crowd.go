@@ -21,7 +21,7 @@ func Lead(t *testing.T, rhythm *socket.Rhythm) (leave func()) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	loop := socket.NewLoop(func() {}, rhythm, socket.TicksFrom)
+	loop := socket.NewLoop(func() {}, rhythm)
 	t.Cleanup(loop.Close)
 	var crowd []net.Conn
 	leave = sync.OnceFunc(func() {
