@@ -205,12 +205,12 @@ func (o *Outbox) expired() {
 	o.beat()
 }
 
-// beat lets go what is due, and returns how soon the next batch is.
+// beat lets go what is due, and returns how soon the next flush may begin. A loop that waited for the writes too would fall behind the gap.
 func (o *Outbox) beat() time.Duration {
 	out := o.Begin()
 	out.timed = true
 	out.End()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.untilDue(time.Since(o.began))
+	return time.Duration(o.flushes) - time.Since(o.began)
 }

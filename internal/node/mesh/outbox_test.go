@@ -187,3 +187,20 @@ func TestWhileALoopLeadsBatchesAreARoundApartAndNoneIsLeftBehindWhenItStops(t *t
 		}
 	}
 }
+
+func TestARoundIsNotPutOffForWritesWhileAFlushMayBegin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &disk{machine: newMachine(2 * time.Millisecond), takes: 650 * time.Microsecond}
+		d.busy(20)
+		for range 5 {
+			time.Sleep(time.Millisecond)
+			out := d.Begin()
+			out.Flushed()
+			out.Send(1, peer.Urgent, nil)
+			out.End()
+		}
+		if pause := d.Rhythm.Beat(); pause > 0 {
+			t.Errorf("no flush has begun for a gap, and the next round is %v away", pause)
+		}
+	})
+}
