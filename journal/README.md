@@ -63,6 +63,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [The rebuilt data path, where packets are dear](where-packets-are-dear.md) | Keep holding batches; a quiet connection has no goroutine | Stacks are all that the collector spends on a connection. |
 | [Quiet connections](quiet-connections.md) | A loop reads them in place, and one that must wait keeps the goroutine: a quarter less processor time, and 6 to 10 KiB each | A crowd's tail is the nodes'. |
 | [A node with a crowd works in rounds](a-node-works-in-rounds.md) | Its loop reads the other nodes too: up to 30% less processor time, for 3 ms at the median | An exact timer saves wake-ups. |
+| [The waits that a node adds by itself](waits-that-a-node-adds.md) | The end of a flush sends its votes, which halves the p99 at 30,000 a second; no huge pages; fewer timers in a quiet client | A lightly loaded node has wake-ups to spare. |
 | [The target, on fifty machines](the-target-on-fifty-machines.md) | 100,000 a second, crowds of quiet clients, and real losses of power | a p99 of 19.5 ms over few connections, and of 41 or more over 200,000 |
 | [Fifteen machines](fifteen-machines.md) | A set recovers 3 to 5 s after a thaw, where 0.3.0 never did | Stand-in homes alone take a slow machine out of the tail. |
 | [Where the time goes](where-the-time-goes.md) | The questions that fifty machines are to answer at the target | none recorded |

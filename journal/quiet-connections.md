@@ -40,7 +40,7 @@ On a machine of 32 cores that ran four clusters of five nodes at once, with thre
 | `switch --go-client --connections 3500`: µs a decision | 470, 460, 460 | 380, 370, 360 | 370, 360, 360 |
 | `flat-random --go-client`: thousand a second | | 128, 131, 134 | 124, 129, 132 |
 
-So only a node with a thousand connections asks for huge pages. **The goal of 200 µs is missed.** Reading and answering now take a third of a node, and the scheduler a tenth; flushes, links and replicas take the rest.
+So only a node with a thousand connections asked for huge pages, until [they were found in its tail](waits-that-a-node-adds.md). **The goal of 200 µs is missed.** Reading and answering now take a third of a node, and the scheduler a tenth; flushes, links and replicas take the rest.
 No function of ours is over 1% any more: the cost is that of code and memory that are out of the cache.
 
 A second such machine ran two clusters at once, with eleven cores for each generator, which now collected seldom. Its host often kept the cores waiting, so the tails are upper bounds. No answer was wrong.

@@ -106,7 +106,7 @@ Four other scenes of `verdict bench --go-client --deployed` ran side by side, wi
 | `switch-busy-core`: p99 while a node shares its core, ms | 10.5, 3.2, 3.3 | 7.4, 3.4, 2.8 |
 
 A later comparison, of `bd9d50c0` on another machine, is [in the manual](../docs/comparison.md). Its peak was 1.4 to 1.5 times PostgreSQL's, but **its p99 at 30,000 was 6.8 to 10 ms, and no better than PostgreSQL's.**
-We have not found out whether the machine or a later change made that difference.
+[The machine made that difference.](waits-that-a-node-adds.md#the-tail-at-30000-had-not-regressed)
 
 ## Wrong guesses
 
