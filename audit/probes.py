@@ -50,6 +50,8 @@ def doors():
     passed += [path for path in stated if plain(7399, "GET", path) != 400]
     feeds = {"/v1/watch?wait=1s": 200, "/v1/watch?wait=1s&whole=true": 403, "/v1/watch?whole=true": 403}  # only the whole feed is an administrator's
     passed += [(method, path, status) for path, wanted in feeds.items() for method in ("GET", "POST") if (status := plain(7399, method, path)) != wanted]
+    assert [plain(7399, "POST", "/v1/chains/c", b"entry") for _ in range(2)] == [201, 201]
+    passed += [("trim", status) for status in [plain(7399, "DELETE", "/v1/chains/c?before=2")] if status != 403]
     probe("the proxy passes on no administrator's route", len(others) > 8 and not passed, passed, others)
     verdict("certs", "--client", "meek", "--read", "", check=True)
     shutil.copy("certs/client-meek.pem", "proxy.pem")

@@ -526,3 +526,10 @@ This reading covers the sections from "Two GOAWAYs" to "Counts of the stateless 
 | sources of 0.2.0 | The two that are gone tested code that is gone, and the story that one copied remains. The catch-up's test now demands the safer outcome. |
 | `TestOnlyMemoryThatIsInUseGetsHugePages` and `TestTheKnownIssuesAndTheirScriptsNameEachOther` | They went with the huge pages and the scripts that they tested. |
 | the stateless search | As strict: the same counts of the same search. |
+
+With outlooks on, one new test demands that single run, and another that no state of Lamport's Paxos is missed. Every random program is searched both with and without them. This change has had no second reader.
+
+## A trim through the proxy
+
+`TestAChainIsAppendedToReadFollowedAndTrimmed` expected the proxy to carry out a trim if its credential was an administrator's. The manual has always promised that the proxy passes on no administrator's route, whatever its credential.
+The test now demands a refusal there, and goes on with a trim by the Go client. All its other steps are unchanged, and `doors` demands the same refusal. This change has had no second reader.

@@ -22,6 +22,9 @@ var chainProblems = []struct {
 
 // callChain is the proxy's [server.ChainBackend].
 func (b backend) callChain(ctx context.Context, call stream.ChainCall) (answer stream.ChainAnswer, _ *problem.Problem) {
+	if call.Op == stream.ChainTrim { // whatever the proxy's own credential may do
+		return answer, problem.Forbidden.Because("a trim deletes entries for good, so the proxy does not pass it on; ask a node as an administrator")
+	}
 	if call.Wait > 0 && !b.memory.mayWait() {
 		return answer, errBusy
 	}
@@ -73,8 +76,6 @@ func pass(ctx context.Context, chain client.Chain, call stream.ChainCall) (answe
 		answer.Entries[0], err = chain.Head(ctx)
 	case stream.ChainRead:
 		answer.Entries, err = chain.Read(ctx, *call.Number, call.Limit, call.Wait)
-	case stream.ChainTrim:
-		answer.Number, err = chain.Trim(ctx, *call.Number)
 	case stream.ChainAppend:
 		if call.Number == nil {
 			answer.Number, err = chain.Append(ctx, []byte(call.Value), client.WithKey(call.Key))

@@ -117,6 +117,7 @@ func TestTheProxyMeansWhatANodeMeans(t *testing.T) {
 	c.expect(400, "name-mismatch", "PUT", "/v1/slots/d", "v", "Verdict-Slot", "YQ")
 	c.expect(413, "too-large", "PUT", "/v1/slots/d", strings.Repeat("v", 64<<10+1))
 	c.expect(404, "no-such-route", "GET", "/v1/status", "") // an administrator's rights are not lent
+	c.expect(403, "administrator", "DELETE", "/v1/chains/c?before=1", "")
 	c.expect(200, `[{"propose":{"value":"two","won":true}},{"read":{"value":"","decided":false}}]`, "POST", "/v2/batch",
 		`{"calls": [{"propose": {"slot": "c", "value": "two", "key": "k"}}, {"read": {"slot": "d"}}]}`)
 

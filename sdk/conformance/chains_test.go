@@ -96,6 +96,10 @@ func TestAChainIsAppendedToReadFollowedAndTrimmed(t *testing.T) {
 		c.driver(t, name, c.credential(confined)).chain(chain, "append", "v", "", "").is(t, "Denied")
 		d.chain(chain, "trim", "3").is(t, "Denied")
 		admin := c.driver(t, name, c.credential(operator))
+		if name == "proxy" { // it lends nobody an administrator's rights
+			admin.chain(chain, "trim", "3").is(t, "Denied")
+			admin = c.driver(t, "go", c.credential(operator))
+		}
 		admin.chain(chain, "trim", "4").is(t, "BeyondHead")
 		admin.chain(chain, "trim", "3").is(t, "number", "3")
 		eventually(t, "the node has heard of the trim", func() bool { return d.chain(chain, "read", "2", "1").kind() == "Retired" })
