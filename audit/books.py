@@ -41,6 +41,17 @@ def backed_up(folder: Path) -> Iterator[dict]:
     yield json.loads(verified.stdout)
 
 
+def found_for_a_restore(c: Cluster) -> None:
+    """Puts three new nodes with other groups in the place of a cluster that has been stopped."""
+    c.members = [10, 11, 12]
+    Path("cluster.yaml").write_text(verdict("init", "--for-restore", "--groups", 5, *(f"n{i}={address(i)}" for i in c.members), check=True).stdout)
+    os.rename("certs", "certs.old")
+    verdict("certs", "--like", "certs.old", check=True)
+    os.environ["VERDICT_ENDPOINTS"] = ",".join(map(address, c.members))
+    c.start(*c.members)
+    insist("bootstrap", "--cluster", "cluster.yaml", "--timeout", "60s")
+
+
 class Site:
     """A cluster with its callers, and a watch and a backup that are killed again and again."""
 
@@ -175,13 +186,7 @@ class Site:
     def restore(self, ledger: Ledger) -> None:
         """Restores the backup into three new nodes with other groups, and asks for every slot that a caller has named."""
         c, (*_, stated) = self.c, backed_up(Path("data.backup"))
-        c.members = [10, 11, 12]
-        Path("cluster.yaml").write_text(verdict("init", "--for-restore", "--groups", 5, *(f"n{i}={address(i)}" for i in c.members), check=True).stdout)
-        os.rename("certs", "certs.old")
-        verdict("certs", "--like", "certs.old", check=True)
-        os.environ["VERDICT_ENDPOINTS"] = ",".join(map(address, c.members))
-        c.start(*c.members)
-        insist("bootstrap", "--cluster", "cluster.yaml", "--timeout", "60s")
+        found_for_a_restore(c)
         slots = sorted({call.slot for call in ledger.calls})
 
         def expect_closed() -> None:

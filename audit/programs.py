@@ -14,12 +14,12 @@ def go(*args, cwd=ROOT, **options):
     return subprocess.run(["go", *map(str, args)], cwd=cwd, **{"text": True, "stdout": subprocess.PIPE, **options})
 
 
-def last_release():
-    """Builds the last release of peer protocol 4 from the repository's history."""
+def release(commit):
+    """Builds an earlier release from the repository's history."""
     source = Path("data.release").resolve()
     source.mkdir()
-    subprocess.run(["tar", "-xC", source], input=subprocess.run(["git", "archive", "d01b7dfa"], cwd=ROOT, stdout=subprocess.PIPE, check=True).stdout, check=True)
-    go("build", "-trimpath", "-buildvcs=false", "./cmd/verdict", cwd=source, check=True)
+    subprocess.run(["tar", "-xC", source], input=subprocess.run(["git", "archive", commit], cwd=ROOT, stdout=subprocess.PIPE, check=True).stdout, check=True)
+    go("build", "-trimpath", "-buildvcs=false", "-tags", "baddisk", "./cmd/verdict", cwd=source, check=True)
     return str(source / "verdict")
 
 

@@ -3,7 +3,7 @@ import collections, concurrent.futures, contextlib, itertools, json, os, re, shu
 from functools import partial
 from pathlib import Path
 
-import books, callers, identity, ledger, probes, programs, storage, votes
+import books, callers, identity, ledger, names, probes, programs, storage, votes
 from cluster import AUDIT, Cluster, address, can_pin, probe, report, verdict, within
 
 
@@ -152,9 +152,9 @@ def reboot_during_a_change(size):
 
 
 def upgrade():
-    """P61: a cluster of the last release is upgraded under load. One node goes too early, and the rest are stopped or killed. Nodes are then killed as they convert, emptied, rebooted and frozen."""
+    """P102: a cluster of peer protocol 4 is upgraded under load. One node goes too early, and the rest are stopped or killed. Nodes are then killed as they convert, emptied, rebooted and frozen."""
     new = os.environ["VERDICT_BIN"]
-    c = Cluster(binary=programs.last_release())
+    c = Cluster(binary=programs.release("d01b7dfa"))
     c.fill(20_000)
     c.record(rate=1000, recorders=2)
 
@@ -567,6 +567,8 @@ SCENES = {
     "lone-votes": ("books", votes.lone_votes),
     "seal-later": ("books", seal_later),
     "backup-clocks": ("books", backup_beside_wrong_clocks),
+    "names-faults.all": ("names", names.faults),
+    "names-upgrade.all": ("names", names.rolling_upgrade),
     "spare-machine.all": ("identity", identity.spare_machine),
     "twins": ("identity", identity.twins),
     "recovery-under-load.all": ("identity", identity.recovery_under_load),
