@@ -264,7 +264,7 @@ def conclude(c: Cluster, users: Users, place: str) -> None:
     books.insist("open")
     slots = ledger.Ledger([], [], itertools.chain(open("record.1"), open("record.2")))
     exported = [line for line in map(json.loads, books.insist("export").splitlines()) if line.get("slot") in slots.told]
-    slots.judge_stream("a cluster restored from tables", [[*exported, json.loads(verified.stdout)]])
+    slots.judge_stream("a cluster restored from a backup", [[*exported, json.loads(verified.stdout)]])
     tally.judge(users.calls, users.ask_again("restored"), Bank.runs, "after a restore, ")
     say(collections.Counter((call.kind, call.status) for call in users.calls), collections.Counter(call.way for call in users.calls if call.status))
     Path("record.n").write_text("".join(json.dumps(call) + "\n" for call in users.calls))
@@ -348,6 +348,9 @@ def rolling_upgrade() -> None:
             with c.isolate([0, 3], [1, 2, 4]):
                 time.sleep(3)
     probe("chains and claims begin unaided after an upgrade", within(30, lambda: any(call.kind == "claim" and call.status == 201 for call in users.calls)))
+    for n, call in enumerate(users.calls[:]):  # until now the proxy was right to refuse what a node of 0.3.0 lacks
+        if call.status == 400 and "has a release without" in call.body.get("detail", ""):
+            users.calls[n] = call._replace(status=0)
     c.binaries.default_factory = lambda: os.environ["VERDICT_BIN"]
     users.add_packages()
     time.sleep(5)
