@@ -96,6 +96,7 @@ def of_once(answered: dict[str, list[Call]], calls: list[Call]) -> dict:
     runs = [call for call in answered["begin"] if call.status == 201]
     runner, last = {(call.name, call.body["fence"]): call.key for call in runs}, highest_before((call.name, 1, call.body["fence"]) for call in runs)
     declared = {call.key: call.detail for call in calls if call.kind == "end"}
+    released = {call.key: call.began for call in calls if call.kind == "end" and call.detail == "release"}
     ended = [call for kind in ("begin", "end", "look") for call in answered[kind] if call.body.get("state") in ("succeeded", "failed")]
     over = highest_before((call.name, call.ended, 1) for call in ended)
 
@@ -108,7 +109,7 @@ def of_once(answered: dict[str, list[Call]], calls: list[Call]) -> dict:
         "once in HTTP: all get the end that the highest run declared": [(is_of_the_last_run(call), call) for call in ended],
         "once in HTTP: a recorded end stays": [(call.body.get("state") in ("succeeded", "failed"), call) for call in answered["begin"] + answered["look"] if over(call.name, call.began)],
         "once in HTTP: it runs again only after a takeover or a release":
-            [(call.detail == call.body["fence"] - 1 or declared.get(runner.get((call.name, call.body["fence"] - 1))) == "release", call) for call in runs if call.body["fence"] > 1],
+            [(call.detail == call.body["fence"] - 1 or released.get(runner.get((call.name, call.body["fence"] - 1)), math.inf) < call.ended, call) for call in runs if call.body["fence"] > 1],
     }
 
 
