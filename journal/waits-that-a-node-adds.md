@@ -1,6 +1,6 @@
 # The waits that a node adds by itself
 
-**At 30,000 decisions a second the p99 fell from 7.4 ms to 3.8, and under a crowd at the target's rate by 15 to 22%. One crowd in HTTP/2 got a longer median, and the mend for that has not been timed. Twice PostgreSQL's rate, and 200 µs a decision, are still missed.**
+**At 30,000 decisions a second the p99 fell from 7.4 ms to 3.8, and under a crowd at the target's rate by 15 to 22%. Twice PostgreSQL's rate, and 200 µs a decision, are still missed.**
 
 Unless a section says otherwise, five nodes had a core each and mutual TLS, on a virtual machine of 32 cores (AMD EPYC) that ran nothing else. Builds ran in turn, and none had the release's profile. No answer was wrong.
 
@@ -73,7 +73,7 @@ That gains under 3% here. It is kept because a collection took [five times as lo
 
 So [rounds](a-node-works-in-rounds.md) cost 1.6 ms less at the median than they did, for up to 9% more processor time.
 
-**With a forced gap, rounds got slower.** This is `switch --deployed --http frames --connections 3500 --gap 2ms`, on a disk.
+**With a forced gap, rounds at first got slower.** This is `switch --deployed --http frames --connections 3500 --gap 2ms`, on a disk.
 
 | | p50, ms | p99 | µs a decision |
 |---|---|---|---|
@@ -81,8 +81,14 @@ So [rounds](a-node-works-in-rounds.md) cost 1.6 ms less at the median than they 
 | after | 10.4, 10.1, 10.2 | 22, 18, 18 | 260, 240, 250 |
 
 We then found that a loop which was behind the pace of flushes slept until the next writes were due, for up to a gap and a half. It now sleeps for a tick, as it did before.
-**That this is the cause has not been shown.** The series that was to show it is void: its host kept the cores waiting for 200 to 1,200 s a run, and both builds fell seconds behind.
-If the median stays longer, look next at calls that are passed on. In rounds, each of their hops waits for a flush to end.
+A series on a machine of its own is void: its host kept the cores waiting for 200 to 1,200 s a run. So these five turns are from twelve cores of a busy one, with 1,500 connections and for 5 s.
+The median is back where it was, as far as such runs can show. The other tables were made before this mend.
+
+| | p50, ms | p99 | µs a decision |
+|---|---|---|---|
+| before | 11.9, 12.1, 15.4, 12.6, 8.8 | 28, 98, 42, 28, 17 | 300, 280, 300, 290, 250 |
+| after | 14.0, 12.8, 19.7, 12.9, 10.2 | 28, 23, 43, 24, 17 | 270, 270, 290, 270, 240 |
+| and mended | 10.7, 12.9, 13.4, 9.5, 9.1 | 79, 32, 26, 18, 15 | 280, 290, 300, 260, 250 |
 
 ## A quiet Go client
 
@@ -125,7 +131,7 @@ Among fifteen nodes in HTTP/2, frames that held only a probe or an echo were 8% 
 - **The p99 at the target.** On fifty machines a bare program with the same hops and flushes had 17 ms when they were idle, and 89 beside the load. A node still adds about 2.3 ms of its own to a typical call, for the gap, and 0.9 for the tick. Each can only be traded for packets or wake-ups.
 - **Twice PostgreSQL's rate** needs about a quarter off a decision, and the profile flat out has no such part. The flusher takes 20%, other nodes' messages 24%, the clients' streams 15%, checkpoints 14%, merges 9% and digests 6%.
   The largest function, at 8% on a busy machine, is the kernel's clearing of new pages for tables. Prefetching takes 6%, copying 5%, and no other of ours over 1.2%.
-- **200 µs a decision.** It takes 240 to 260 in the table above, as it did before. With four threads, a node with Go clients at that rate spends 17% on writes to sockets, 22% in Go's scheduler and its monitor, and 16% in the flusher.
+- **200 µs a decision.** It takes about 250 on a quiet machine, as it did before. With four threads, a node with Go clients at that rate spends 17% on writes to sockets, 22% in Go's scheduler and its monitor, and 16% in the flusher.
 - **One proposal in thirty goes in no run,** even in a healthy cluster. A third of those have large values. We suppose that the rest meet a read of their slot. Neither needs a second phase, so the slower ones on fifty machines were not reproduced.
 
 ## Wrong guesses
