@@ -13,7 +13,7 @@ info:
     A request with that header gets 421 from any other cluster, and changes nothing.
 
     A node that runs with `--tls` wants a bearer token or a client certificate; any other ignores them. Slots need a right
-    to their prefix. `/metrics` and `/v1/cluster` take any valid credential, the probes and `/status` none,
+    to their prefix. `/metrics`, `/v1/cluster` and `/v1/placement` take any valid credential, the probes and `/status` none,
     `/v1/status` and `/v1/overview` the right to observe, and the rest an administrator's. See `docs/security.md`.
 security: [{token: []}, {}]
 servers:
@@ -578,6 +578,10 @@ paths:
       responses:
         "200":
           description: It does.
+          headers:
+            Verdict-Node:
+              description: The node's id, as `/v1/placement` has it. It is left out if a balancer says that it has passed the request on.
+              schema: {type: integer}
           content:
             text/plain: {schema: {type: string}}
         "503":
@@ -627,6 +631,41 @@ paths:
           description: What `verdict serve --cluster` reads.
           content:
             application/yaml: {schema: {type: object}}
+
+  /v1/placement:
+    get:
+      operationId: placement
+      summary: Which nodes answer a call for a slot without passing it on
+      description: |
+        It is only a hint, since any node serves any slot. A slot's row of `groups` is at the XXH64 of its name, with seed 0, modulo the
+        number of rows. Its row of `orders` is found likewise, by the 64-bit FNV-1a of its name followed by the finaliser of SplitMix64.
+        Send a proposal to the first node in that order that is not in `avoid`, and a read to any node of the group.
+      parameters:
+        - name: known
+          in: query
+          description: The `version` that the caller has. If that is the node's, `groups` and `orders` are left out.
+          schema: {type: integer}
+      responses:
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "200":
+          description: What this node knows.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, avoid]
+                properties:
+                  version: {type: integer, description: That of the cluster's map.}
+                  avoid: {type: array, items: {type: integer}, description: "The ids of the nodes that are silent, slow or catching up."}
+                  groups:
+                    description: For each group, the id of the node in each seat.
+                    type: array
+                    items: {type: array, items: {type: integer}}
+                  orders:
+                    description: Rankings of the seats, the home first. There are none in a cluster with home rules, or with groups of two sizes.
+                    type: array
+                    items: {type: array, items: {type: integer}}
 
   /v1/status:
     get:

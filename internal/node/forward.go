@@ -22,6 +22,7 @@ type forwards struct {
 
 // forward sends a call to another node. If it is sent again it has the same tag.
 func (b *Burst) forward(to uint32, p *place) {
+	b.node.forwarded.Inc()
 	message := wire.AppendString(wire.AppendWord(b.out.Message(mesh.TagForward), p.tag), p.req.Slot)
 	send(b.out, to, p.req.Proposal.Append(wire.AppendBool(message, p.req.Propose)))
 }

@@ -99,7 +99,7 @@ func TestOnlyAnAdministratorAdministers(t *testing.T) {
 	observer := l.members[0].as(l.token("observer", access.Rights{Observe: true}, tomorrow))
 	l.start()
 	forUsers := []string{"GET /livez", "GET /readyz", "GET /votingz", "GET /status", "GET /metrics", "GET /v1/cluster", "POST /v2/batch", "GET /v1/stream", "POST /v1/stream",
-		"POST /v1/heartbeats/{id}"} // a beat counts only for its own identity's runs
+		"GET /v1/placement", "POST /v1/heartbeats/{id}"} // a beat counts only for its own identity's runs
 	forObservers := append([]string{"GET /v1/status", "GET /v1/overview"}, forUsers...)
 	for _, pattern := range server.Patterns() {
 		slot := strings.Contains(pattern, "/v1/slots/") || pattern == "GET /v1/decisions" || strings.HasSuffix(pattern, stream.WatchPath)

@@ -44,13 +44,15 @@ type route struct {
 func (a *api) routes() map[string]route {
 	return map[string]route{
 		"GET /livez":       {audience: anyone, handler: serveLive},
-		"GET /readyz":      {audience: anyone, handler: a.serveProbe((*host.Replicas).Ready)},
+		"GET /readyz":      {audience: anyone, handler: a.nameNode(a.serveProbe((*host.Replicas).Ready))},
 		"GET /votingz":     {audience: anyone, handler: a.serveProbe((*host.Replicas).Voting)},
 		"GET /status":      {audience: anyone, handler: statuspage.Serve},
 		"GET /metrics":     {audience: identified, handler: a.serveMetrics},
 		"GET /v1/cluster":  {audience: identified, handler: a.serveCluster},
 		"GET /v1/status":   {audience: observers, handler: a.serveStatus},
 		"GET /v1/overview": {audience: observers, handler: a.serveOverview},
+
+		"GET /v1/placement": {audience: identified, handler: a.servePlacement},
 
 		"GET " + stream.ListPath:   {audience: identified, handler: a.serveListing},
 		"GET " + stream.WatchPath:  {audience: identified, handler: a.serveWatch},

@@ -61,7 +61,7 @@ func (h *Homes) ID() HomesID { return h.id }
 // of a dead home over the other seats. The ranking must never change: nodes of two
 // releases have to agree on a slot's home.
 func (h *Homes) Order(slot string, size int) (order [MaxSeats]Seat, zoned int) {
-	order = shuffle(slot, size)
+	order = shuffle(scramble(slot), size)
 	rule, ok := RuleFor(h.rules, slot)
 	if !ok {
 		return order, 0
@@ -82,8 +82,20 @@ func (h *Homes) Home(slot string, size int) Seat {
 	return order[0]
 }
 
-func shuffle(slot string, size int) (order [MaxSeats]Seat) {
-	draw := scramble(slot)
+// Shuffles lists every ranking of so many seats. Without a rule, a slot's is at its scramble modulo their number.
+func Shuffles(size int) [][MaxSeats]Seat {
+	count := 1
+	for seat := range size {
+		count *= seat + 1
+	}
+	orders := make([][MaxSeats]Seat, count)
+	for draw := range orders {
+		orders[draw] = shuffle(uint64(draw), size)
+	}
+	return orders
+}
+
+func shuffle(draw uint64, size int) (order [MaxSeats]Seat) {
 	for seat := range size {
 		place := draw % uint64(seat+1)
 		draw /= uint64(seat + 1)

@@ -5,6 +5,7 @@ import {
   BeyondHeadError, ConflictError, DeniedError, InvalidError, MismatchError, NotHeadError, RetiredError, SealedError, UnavailableError, type VerdictError,
 } from './errors.js';
 import {type Node, PROBE_INTERVAL, type Request, type Response, SLOWEST_UPLOAD, UNNAMED} from './node.js';
+import {Placement} from './placement.js';
 import {Ramp} from './ramp.js';
 import type {Settings} from './settings.js';
 import {Turns} from './turns.js';
@@ -135,6 +136,7 @@ export class Cluster {
   /** Hundreds of waits that began together would stand before a proposal. */
   readonly waits = new Ramp(FIRST_WAITS, WAITS_GROWTH, WAITS_TURN);
   readonly #endpoints: Endpoint[];
+  readonly #placement = new Placement();
   readonly #paces = {GET: new Pace(), PUT: new Pace(), POST: new Pace(), DELETE: new Pace(), wait: new Pace(), list: new Pace()};
 
   constructor(readonly settings: Settings) {
@@ -166,10 +168,15 @@ export class Cluster {
     for (const endpoint of this.#endpoints) endpoint.tend();
   }
 
-  choose(tried: Map<Node, number>, preferred: Node | undefined): Node | undefined {
+  choose(tried: Map<Node, number>, request: Request): Node | undefined {
     this.tend();
-    const ranked = this.#usable().map(node => ({node, tries: tried.get(node) ?? 0, cost: node === preferred ? 0 : node.cost()}));
-    return ranked.sort((a, b) => a.tries - b.tries || Number(a.node.suspect) - Number(b.node.suspect) || a.cost - b.cost)[0]?.node;
+    const up = this.#usable();
+    const isPlaced = request.slot && !tried.size && up.length > 2; // one or two may be balancers
+    const best = isPlaced ? this.#placement.bestFor(request, up).filter(node => !node.suspect) : [];
+    const ranked = (best.length ? best : up).map(node => ({node, tries: tried.get(node) ?? 0, cost: node === request.preferred ? 0 : node.cost()}));
+    const chosen = ranked.sort((a, b) => a.tries - b.tries || Number(a.node.suspect) - Number(b.node.suspect) || a.cost - b.cost)[0]?.node;
+    if (chosen && isPlaced) this.#placement.countCall(chosen, this.settings.tokens()[0]);
+    return chosen;
   }
 
   trouble(): string {
@@ -268,7 +275,7 @@ class Call {
   };
 
   #attempt(now: number): void {
-    const node = this.cluster.choose(this.#tried, this.request.preferred);
+    const node = this.cluster.choose(this.#tried, this.request);
     if (!node && this.cluster.isMisdirected()) {
       const advice = 'correct the endpoints, the credential or VERDICT_CLUSTER';
       this.#rejection = new InvalidError(`each endpoint leads to the wrong cluster: ${this.cluster.trouble()}; ${advice}`);

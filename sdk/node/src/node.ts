@@ -44,6 +44,8 @@ export interface Request {
   heardAt?: number;
   /** To be asked first, while it is well. */
   preferred?: Node;
+  /** If a node that holds this slot answers it sooner. */
+  slot?: string;
   answeredBy?: Node;
 }
 
@@ -54,6 +56,8 @@ export interface Response {
   cluster: string;
   /** Whom the node takes the client for, in some answers. */
   identity: string;
+  /** Its id in the answer to a probe, or -1. */
+  node: number;
   body: Buffer;
 }
 
@@ -66,13 +70,15 @@ export class Node {
   cluster = '';
   /** It has named one, or failed. */
   hasBeenTried = false;
+  /** As its last probe said, or -1. */
+  id = -1;
+  inFlight = 0;
   readonly address: string;
   readonly denials = new Denials();
   /** The host as a certificate has it: without a name's last dot, or an address's zone. */
   readonly #name: string;
   readonly #authority: string;
   readonly #trust: Trust | undefined;
-  #inFlight = 0;
   #distance = Infinity;
   #probes = 0;
   /** When part of any reply last arrived. */
@@ -116,7 +122,7 @@ export class Node {
   }
 
   cost(): number {
-    return (this.#inFlight + 1 + Math.random()) * (this.#distance + NEARBY);
+    return (this.inFlight + 1 + Math.random()) * (this.#distance + NEARBY);
   }
 
   /** How long a request may wait here for its hedge, however slow earlier calls were. */
@@ -127,7 +133,7 @@ export class Node {
   probeIfDue(): void {
     const began = performance.now();
     if (this.denials.wantsRedial) {
-      if (this.#inFlight || this.#nextProbe === Infinity) return; // to break off a proposal would leave its outcome unknown
+      if (this.inFlight || this.#nextProbe === Infinity) return; // to break off a proposal would leave its outcome unknown
       [this.denials.wantsRedial, this.#nextProbe] = [false, 0];
       this.close();
     }
@@ -178,6 +184,7 @@ export class Node {
     }
     this.up = true;
     this.suspect = response.status !== 200;
+    this.id = response.node;
     this.#distance = Math.min(this.#distance, now - began);
     if (++this.#probes <= DISTANCE_PROBES && this.settings.credentials?.lacksIdentity()) {
       this.send({method: 'GET', path: '/v1/cluster', inDoubt: 0}, Infinity, this.settings.tokens()[0], () => {}); // whose answer names it
@@ -229,7 +236,7 @@ export class Node {
     const cancel = (): void => {
       if (!open) return;
       open = false;
-      this.#inFlight -= load;
+      this.inFlight -= load;
       this.#arriving.delete(stream);
       clearTimeout(timer);
       if (stream && !stream.readableEnded) setImmediate(() => stream!.close(http2.constants.NGHTTP2_CANCEL));
@@ -261,7 +268,7 @@ export class Node {
       cancel();
       ended();
     }, timeout).unref();
-    this.#inFlight += load;
+    this.inFlight += load;
     const begin = (): void => {
       try {
         if (!this.#session) throw CUT_SHORT;
@@ -323,7 +330,7 @@ function collect(stream: http2.ClientHttp2Stream, end: (result: Response | Error
     const body = Buffer.concat(chunks);
     if (head && !stream.rstCode && !stream.destroyed && isWhole(head, body)) {
       const [cluster, identity] = [`${head['verdict-cluster'] ?? ''}`, `${head['verdict-identity'] ?? ''}`];
-      end({status: head[':status']!, contentType: head['content-type'], cluster, identity, body});
+      end({status: head[':status']!, contentType: head['content-type'], cluster, identity, node: Number(head['verdict-node'] ?? -1), body});
     }
   });
   stream.on('close', () => end(CUT_SHORT));

@@ -18,6 +18,7 @@ from ._ends import Ends
 from ._heartbeat import BEAT_PATH, Heartbeat
 from ._http2 import Response
 from ._node import PROBE_INTERVAL, SLOWEST_UPLOAD, UNNAMED, Endpoint, Node, Request
+from ._placement import Placement
 from ._ramp import Ramp
 from ._settings import Settings
 from ._turns import Turns
@@ -135,6 +136,7 @@ class Cluster:
         self._lanes = [] if is_lane else [Cluster(settings, is_lane=True) for _ in range(2)]
         self._endpoints = [Endpoint(host, port, settings) for host, port in settings.endpoints]
         self._paces: dict[str, _Pace] = defaultdict(_Pace)
+        self._placement = Placement()
         self.turns, self.claims = Turns(), Claims()
         self.shed_at = -math.inf  # when a node last answered 429
         # A balancer may need a new connection to a node for each batch or listing. A thousand handshakes would put it so far behind
@@ -190,10 +192,15 @@ class Cluster:
         for endpoint in self._endpoints:
             endpoint.tend()
 
-    def choose(self, tried: Counter[Node], preferred: Node | None) -> Node | None:
+    def choose(self, tried: Counter[Node], request: Request) -> Node | None:
         self.tend()
         up = [node for node in self.nodes() if node.usable()]
-        return min(up, key=lambda node: (tried[node], node.suspect, node is not preferred, node.cost())) if up else None
+        is_placed = request.slot and not tried and len(up) > 2  # one or two may be balancers
+        best = [node for node in self._placement.best_for(request, up) if not node.suspect] if is_placed else []
+        chosen = min(best or up, key=lambda node: (tried[node], node.suspect, node is not request.preferred, node.cost()), default=None)
+        if chosen and is_placed:
+            self._placement.count_call(chosen, self.settings.tokens()[0])
+        return chosen
 
     def trouble(self) -> str:
         if self.closed:
@@ -267,7 +274,7 @@ class _Call:
         self._timer = self.answer.get_loop().call_later(min(self._due, self._deadline) - now, self._step_soon)
 
     def _attempt(self, now: float) -> None:
-        node = self._cluster.choose(self._tried, self._request.preferred)
+        node = self._cluster.choose(self._tried, self._request)
         if not node and self._cluster.is_misdirected():
             why = f"each endpoint leads to the wrong cluster: {self._cluster.trouble()}; correct the endpoints, the credential or VERDICT_CLUSTER"
             self._rejection, self._due = Invalid(why), now

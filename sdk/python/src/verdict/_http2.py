@@ -31,6 +31,7 @@ class Response:
     content_type: bytes = b""
     cluster: str = ""  # the one that it names
     identity: str = ""  # whom the node takes the client for, in some answers
+    node: bytes = b""  # its id, in the answer to a probe
     value_length: bytes = b""
     body: bytearray = field(default_factory=bytearray)
 
@@ -133,6 +134,7 @@ class Connection(asyncio.Protocol):
             stream.response.content_type = headers.get(b"content-type", b"")
             stream.response.cluster = headers.get(b"verdict-cluster", b"").decode("latin-1")
             stream.response.identity = headers.get(b"verdict-identity", b"").decode("latin-1")
+            stream.response.node = headers.get(b"verdict-node", b"")
             stream.response.value_length = headers.get(b"verdict-length", b"")
         elif isinstance(event, h2.events.DataReceived):
             stream.response.body += event.data

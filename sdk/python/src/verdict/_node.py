@@ -39,6 +39,7 @@ class Request:
     in_doubt: int = 0  # attempts that were sent and not rejected, and so may take effect
     heard_at: float = -math.inf  # when part of a reply last arrived
     preferred: "Node | None" = None  # to be asked first, while it is well
+    slot: bytes = b""  # if a node that holds this slot answers it sooner
     answered_by: "Node | None" = None
     begins_wait: bool = False  # it is the plain read with which a wait begins
     was_refused: bool = False  # it is a part of a batch whose groups seem to have stopped
@@ -61,6 +62,7 @@ class Node:
         authority = f"[{self._name}]:{port}" if ":" in host else f"{self._name}:{port}"
         self.address = authority if host == ip else f"{authority} at {ip}"
         self.cluster = ""  # the one that it named last
+        self.id: int | None = None  # as its last probe said
         self.has_been_tried = False  # it has named one, or failed
         self.up = False  # it answered the last probe, and no connection has broken since
         self.suspect = False
@@ -168,6 +170,7 @@ class Node:
                 self._redial_after = min(2 * self._redial_after, _LONGEST_REDIAL)
                 raise ConnectionError("the node goes on refusing calls")
             self.up, self.suspect = True, response.status != 200
+            self.id = int(response.node) if response.node.isdigit() else None
             self.distance = min(self.distance, monotonic() - began)
             self._probes += 1
             if self._probes <= _DISTANCE_PROBES and (credentials := self._settings.credentials) and credentials.lacks_identity():

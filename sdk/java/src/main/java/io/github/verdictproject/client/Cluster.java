@@ -63,6 +63,7 @@ final class Cluster {
   final Batch.PartSize partSize = new Batch.PartSize();
   volatile double shedAt = -NEVER; // when a node last answered 429
   private final List<Endpoint> endpoints;
+  private final Placement placement = new Placement();
   private final Map<String, Pace> paces = new HashMap<>();
 
   /**
@@ -376,10 +377,17 @@ final class Cluster {
     private Node choose() {
       record Rank(Node node, int tries, boolean suspect, double cost) {}
       tend();
-      return nodes().filter(Node::usable)
+      List<Node> up = nodes().filter(Node::usable).toList();
+      boolean isPlaced = request.slot() != null && tried.isEmpty() && up.size() > 2; // one or two may be balancers
+      List<Node> best = isPlaced ? placement.bestFor(request, up).stream().filter(node -> !node.suspect).toList() : List.of();
+      Node chosen = (best.isEmpty() ? up : best).stream()
           .map(node -> new Rank(node, tried.getOrDefault(node, 0), node.suspect, node == limit.preferred ? 0 : node.cost()))
           .min(Comparator.comparingInt(Rank::tries).thenComparing(Rank::suspect).thenComparingDouble(Rank::cost))
           .map(Rank::node).orElse(null);
+      if (isPlaced) {
+        placement.countCall(chosen, settings.tokens().get(0));
+      }
+      return chosen;
     }
 
     private void attempt(double now) {

@@ -173,7 +173,7 @@ public final class VerdictClient implements AutoCloseable {
 
   private CompletableFuture<Decision> propose(Proposal proposal, Limit limit) {
     var headers = Map.of("Verdict-Slot", nameHeader(proposal.slot()), "Idempotency-Key", proposal.key());
-    return limit.ask(new Request("PUT", path(SLOT_PATH, proposal.slot()), headers, proposal.value(), 0)).thenApply(reply -> {
+    return limit.ask(new Request("PUT", path(SLOT_PATH, proposal.slot()), headers, proposal.value(), 0, proposal.slot())).thenApply(reply -> {
       try {
         return new Decision(reply.body(VALUE_TYPE), reply.response().statusCode() == 201);
       } catch (VerdictException e) {
@@ -221,7 +221,7 @@ public final class VerdictClient implements AutoCloseable {
 
   private static Request reading(String slot, long hold) {
     String target = path(SLOT_PATH, Proposal.checkName(slot)) + (hold > 0 ? "?wait=" + hold + "ms" : "");
-    return new Request("GET", target, Map.of("Verdict-Slot", nameHeader(slot)), null, hold);
+    return new Request("GET", target, Map.of("Verdict-Slot", nameHeader(slot)), null, hold, hold > 0 ? null : slot);
   }
 
   private static byte[] valueIn(Reply reply, String slot) {
