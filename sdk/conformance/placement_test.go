@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -103,6 +104,70 @@ func TestCallsGoToTheNodesThatHoldTheirSlots(t *testing.T) {
 	must(t, c.WaitReady(t.Context()))
 	each("back", func(t *testing.T, d *driver) {
 		c.awaitFewHops(t, c.Nodes, func() { d.propose(homedAt(mathrand.IntN(2)), "v").is(t, "won", "v") })
+	})
+
+	const last = 9
+	remove := append([]string{"node", "remove", c.Nodes[last].Name}, c.Flags...)
+	if code, said := command(t, remove, endpoints(c.Endpoints()[:last]...), "XDG_STATE_HOME="+t.TempDir()); code != 0 {
+		t.Fatal(said)
+	}
+	localtest.Apply(t, c.Cluster, "kill", last)
+	each("removed", func(t *testing.T, d *driver) {
+		c.awaitFewHops(t, c.Nodes[:last], func() { d.propose(homedAt(last), "v").is(t, "won", "v") })
+	})
+}
+
+func TestAWrongPlacementCostsNoAnswer(t *testing.T) {
+	c := startCluster(t, local.Config{})
+	forEach(t, packages, func(t *testing.T, name string) {
+		for _, table := range []string{
+			`{"version":0,"avoid":[],"groups":[[1,2,3]],"orders":[[2,1,0]]}`,
+			`{"version":0,"avoid":[1,2,3],"groups":[[1,2,3]],"orders":[]}`,
+			`{"version":0,"avoid":[],"groups":[[77],[]],"orders":[[9],[],[-1]]}`,
+			`{"version":"x","avoid":[],"groups":[],"orders":null}`,
+			`<h1>Welcome</h1>`,
+		} {
+			f := c.startFront(t)
+			var asked atomic.Bool
+			f.meddlesWithProbes.Store(true)
+			f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+				if w.Header().Set("Verdict-Node", fmt.Sprint(node)); r.URL.Path != "/v1/placement" {
+					return false
+				}
+				asked.Store(true)
+				return answerWith(200, "application/json", table)(node, w, r)
+			})
+			d := c.driver(t, name, f.environment...)
+			call := func() {
+				slot := anySlot()
+				d.propose(slot, "v").is(t, "won", "v")
+				d.read(slot).is(t, "value", "v")
+			}
+			eventually(t, "it has asked for the table", func() bool { call(); return asked.Load() })
+			for range 10 {
+				call()
+			}
+			d.kill()
+		}
+	})
+}
+
+func TestBehindBalancersNoPlacementIsAskedFor(t *testing.T) {
+	c := startCluster(t, local.Config{})
+	forEach(t, packages, func(t *testing.T, name string) {
+		f := c.startFront(t)
+		var asked atomic.Bool
+		f.meddle(func(_ int, _ http.ResponseWriter, r *http.Request) bool {
+			asked.CompareAndSwap(false, r.URL.Path == "/v1/placement")
+			return false
+		})
+		d := c.driver(t, name, f.environment...)
+		for range 200 {
+			d.read(anySlot()).is(t, "Undecided")
+		}
+		if asked.Load() {
+			t.Error("it asked for the table")
+		}
 	})
 }
 
