@@ -118,11 +118,10 @@ func TestCallsGoToTheNodesThatHoldTheirSlots(t *testing.T) {
 }
 
 func TestAWrongPlacementCostsNoAnswer(t *testing.T) {
-	c := startCluster(t, local.Config{})
+	c := startCluster(t, local.Config{Nodes: 6})
 	forEach(t, packages, func(t *testing.T, name string) {
 		for _, table := range []string{
 			`{"version":0,"avoid":[],"groups":[[1,2,3]],"orders":[[2,1,0]]}`,
-			`{"version":0,"avoid":[1,2,3],"groups":[[1,2,3]],"orders":[]}`,
 			`{"version":0,"avoid":[],"groups":[[77],[]],"orders":[[9],[],[-1]]}`,
 			`{"version":"x","avoid":[],"groups":[],"orders":null}`,
 			`<h1>Welcome</h1>`,
@@ -153,7 +152,7 @@ func TestAWrongPlacementCostsNoAnswer(t *testing.T) {
 }
 
 func TestBehindBalancersNoPlacementIsAskedFor(t *testing.T) {
-	c := startCluster(t, local.Config{})
+	c := startCluster(t, local.Config{Nodes: 6})
 	forEach(t, packages, func(t *testing.T, name string) {
 		f := c.startFront(t)
 		var asked atomic.Bool
@@ -173,7 +172,7 @@ func TestBehindBalancersNoPlacementIsAskedFor(t *testing.T) {
 
 // BenchmarkPlacement is for -benchtime 1x. It runs flat out first, so that Node and Java have compiled their code.
 func BenchmarkPlacement(b *testing.B) {
-	for _, nodes := range []int{5, 20} {
+	for _, nodes := range []int{20, 50} {
 		b.Run(fmt.Sprint(nodes), func(b *testing.B) {
 			c := startCluster(b, local.Config{Nodes: nodes})
 			for _, name := range packages {

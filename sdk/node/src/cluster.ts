@@ -5,7 +5,7 @@ import {
   BeyondHeadError, ConflictError, DeniedError, InvalidError, MismatchError, NotHeadError, RetiredError, SealedError, UnavailableError, type VerdictError,
 } from './errors.js';
 import {type Node, PROBE_INTERVAL, type Request, type Response, SLOWEST_UPLOAD, UNNAMED} from './node.js';
-import {Placement} from './placement.js';
+import {LEAST_NODES, Placement} from './placement.js';
 import {Ramp} from './ramp.js';
 import type {Settings} from './settings.js';
 import {Turns} from './turns.js';
@@ -171,7 +171,7 @@ export class Cluster {
   choose(tried: Map<Node, number>, request: Request): Node | undefined {
     this.tend();
     const up = this.#usable();
-    const isPlaced = request.slot && !tried.size && up.length > 2; // one or two may be balancers
+    const isPlaced = request.slot && !tried.size && up.length >= LEAST_NODES;
     const best = isPlaced ? this.#placement.bestFor(request, up).filter(node => !node.suspect) : [];
     const ranked = (best.length ? best : up).map(node => ({node, tries: tried.get(node) ?? 0, cost: node === request.preferred ? 0 : node.cost()}));
     const chosen = ranked.sort((a, b) => a.tries - b.tries || Number(a.node.suspect) - Number(b.node.suspect) || a.cost - b.cost)[0]?.node;

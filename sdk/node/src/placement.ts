@@ -2,6 +2,7 @@
 // api/openapi.yaml describes the table, at /v1/placement.
 import type {Node, Request, Response} from './node.js';
 
+export const LEAST_NODES = 6; // fewer are a small cluster, a few nodes of a large one, or balancers
 const CALLS_PER_UPDATE = 64;
 const UPDATE_INTERVAL = 1000; // milliseconds
 const SPARE_CALLS = 8; // that a node may have in flight beyond twice the others' mean

@@ -18,7 +18,7 @@ from ._ends import Ends
 from ._heartbeat import BEAT_PATH, Heartbeat
 from ._http2 import Response
 from ._node import PROBE_INTERVAL, SLOWEST_UPLOAD, UNNAMED, Endpoint, Node, Request
-from ._placement import Placement
+from ._placement import LEAST_NODES, Placement
 from ._ramp import Ramp
 from ._settings import Settings
 from ._turns import Turns
@@ -195,7 +195,7 @@ class Cluster:
     def choose(self, tried: Counter[Node], request: Request) -> Node | None:
         self.tend()
         up = [node for node in self.nodes() if node.usable()]
-        is_placed = request.slot and not tried and len(up) > 2  # one or two may be balancers
+        is_placed = request.slot and not tried and len(up) >= LEAST_NODES
         best = [node for node in self._placement.best_for(request, up) if not node.suspect] if is_placed else []
         chosen = min(best or up, key=lambda node: (tried[node], node.suspect, node is not request.preferred, node.cost()), default=None)
         if chosen and is_placed:

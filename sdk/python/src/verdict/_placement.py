@@ -12,6 +12,7 @@ from time import monotonic
 from ._http2 import Response
 from ._node import Node, Request
 
+LEAST_NODES = 6  # fewer are a small cluster, a few nodes of a large one, or balancers
 _CALLS_PER_UPDATE = 64
 _UPDATE_INTERVAL = 1.0  # seconds
 _SPARE_CALLS = 8  # that a node may have in flight beyond twice the others' mean

@@ -378,7 +378,7 @@ final class Cluster {
       record Rank(Node node, int tries, boolean suspect, double cost) {}
       tend();
       List<Node> up = nodes().filter(Node::usable).toList();
-      boolean isPlaced = request.slot() != null && tried.isEmpty() && up.size() > 2; // one or two may be balancers
+      boolean isPlaced = request.slot() != null && tried.isEmpty() && up.size() >= Placement.LEAST_NODES;
       List<Node> best = isPlaced ? placement.bestFor(request, up).stream().filter(node -> !node.suspect).toList() : List.of();
       Node chosen = (best.isEmpty() ? up : best).stream()
           .map(node -> new Rank(node, tried.getOrDefault(node, 0), node.suspect, node == limit.preferred ? 0 : node.cost()))

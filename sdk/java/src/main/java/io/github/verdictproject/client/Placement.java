@@ -16,6 +16,7 @@ import java.util.Map;
  * api/openapi.yaml describes the table, at /v1/placement. Only the cluster's thread uses it.
  */
 final class Placement {
+  static final int LEAST_NODES = 6; // fewer are a small cluster, a few nodes of a large one, or balancers
   private static final int CALLS_PER_UPDATE = 64;
   private static final double UPDATE_INTERVAL = 1000; // milliseconds
   private static final int SPARE_CALLS = 8; // that a node may have in flight beyond twice the others' mean
