@@ -31,6 +31,7 @@ _FIRST_LATENCY = 0.075  # assumed until some have been measured
 _SLOWNESS_LASTS = 3.0  # for which slow answers show that the cluster is slow
 _OVER_LONGEST = 1.1  # while it is, a call is hedged only after so many times the longest latency that is kept
 _OVER_MEDIAN = 1.5  # and so many times the median, since on a full link all calls slow down together
+_SURVEY_INTERVAL = 0.02  # of all nodes, while calls go to their slots' own: it takes a good part of a call's time
 _RETRY_BUDGET = 50.0
 _RETRY_SHARE = 0.1
 _RETRY_REWARD = 2  # earned by a call that was refused and then answered, or a spent budget would stay so
@@ -137,6 +138,8 @@ class Cluster:
         self._endpoints = [Endpoint(host, port, settings) for host, port in settings.endpoints]
         self._paces: dict[str, _Pace] = defaultdict(_Pace)
         self._placement = Placement()
+        self._up: list[Node] = []  # at the last survey
+        self._next_survey = -math.inf
         self.turns, self.claims = Turns(), Claims()
         self.shed_at = -math.inf  # when a node last answered 429
         # A balancer may need a new connection to a node for each batch or listing. A thousand handshakes would put it so far behind
@@ -193,11 +196,13 @@ class Cluster:
             endpoint.tend()
 
     def choose(self, tried: Counter[Node], request: Request) -> Node | None:
-        self.tend()
-        up = [node for node in self.nodes() if node.usable()]
-        is_placed = request.slot and not tried and len(up) >= LEAST_NODES
-        best = [node for node in self._placement.best_for(request, up) if not node.suspect] if is_placed else []
-        chosen = min(best or up, key=lambda node: (tried[node], node.suspect, node is not request.preferred, node.cost()), default=None)
+        is_placed = request.slot and not tried and len(self._up) >= LEAST_NODES
+        best = list(filter(Node.is_sound, self._placement.best_for(request, self._up))) if is_placed else []
+        if not best or monotonic() >= self._next_survey:
+            self.tend()
+            self._up, self._next_survey = [node for node in self.nodes() if node.usable()], monotonic() + _SURVEY_INTERVAL
+            best = list(filter(Node.is_sound, best))
+        chosen = min(best or self._up, key=lambda node: (tried[node], node.suspect, node is not request.preferred, node.cost()), default=None)
         if chosen and is_placed:
             self._placement.count_call(chosen, self.settings.tokens()[0])
         return chosen

@@ -81,6 +81,9 @@ class Node:
     def usable(self) -> bool:
         return self.up and not self.denials.wants_redial and self.cluster == self._settings.cluster
 
+    def is_sound(self) -> bool:
+        return self.usable() and not self.suspect and self._connection is not None and not self._connection.closed
+
     def is_outdated(self) -> bool:
         """Say whether the authorities, the revocations or the client's certificate have changed since it was made."""
         return self._settings.credentials is not None and self._settings.credentials.trust is not self._tls
