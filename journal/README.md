@@ -171,6 +171,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [A client knows its cluster and its identity](a-client-knows-its-cluster.md) | The credential or a setting names the cluster, and the election among endpoints is gone | Endpoints that agree are the right ones. |
 | [Pacing batches](pacing-batches.md) | Under a rate limit all 1,000 calls of a batch are answered, not 43 | A timeout for each call is enough. |
 | [Clients for other languages](client-packages.md) | Three packages on plain HTTP/2 hide a frozen node in about 30 ms | One free hedge a second is too little to matter. |
+| [Sending the packages' calls to their slots' nodes](placing-the-packages-calls.md) | At fifty nodes no proposal takes a second hop, where 98% did | A busy Python client gains from the saved hop alone. |
 | [The packages in ordinary set-ups](packages-in-ordinary-set-ups.md) | One cluster and identity for life, a node for each address of a name, and a batch whose timeout counts from its last answer | A certificate always names its identity. |
 | [What `once` records when a caller knows more](once-ends-and-releases.md) | A result that cannot be recorded ends its run, and an unused claim is released in its own slot | Every claim that ran nothing can be released. |
 | [`Idempotency-Key` middleware](idempotency-middleware.md) | Every way in which a handler can end is stored as a result, so none runs it again | |
