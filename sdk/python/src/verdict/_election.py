@@ -141,7 +141,7 @@ class Term:
     @property
     def held(self) -> bool:
         """Whether the term lasts. See AsyncTerm.held."""
-        return self._term.held
+        return not self._worker._closed and self._term.held  # its loop hears of a close only later
 
     def wait(self, timeout: float | None = None) -> bool:
         """Wait until the term is over, and return whether it is."""
