@@ -17,8 +17,7 @@ type outlook struct {
 	sent   messageSet
 	events []local.Output
 	goals  []string
-	// cut has a bit for each budget that stops some action.
-	cut uint16
+	wants  wants
 	// grim is set if the node might panic, or if the outlook was given up. The other fields are then incomplete.
 	grim bool
 }
@@ -54,12 +53,22 @@ func (s *dpor) isHarmless(w *dporWorld) bool {
 			sent.AddAll(o.sent)
 		}
 	}
-	for _, o := range outlooks {
-		for b := range (local.Bits{uint64(o.cut)}).All() {
-			local.AddName(&s.cut, s.graph.Budgets[b])
+	s.noteShortfalls(w, outlooks)
+	return true
+}
+
+// noteShortfalls records the budgets of which the nodes together might want more than is left. Each outlook
+// was allowed all of that, so none of them need have been cut short itself.
+func (s *dpor) noteShortfalls(w *dporWorld, outlooks []*outlook) {
+	for b, name := range s.graph.Budgets {
+		wanted := 0
+		for id, o := range outlooks {
+			wanted += max(0, int(o.wants[b])-w.nodes[id].awake.paid.Of(local.Budget(b)))
+		}
+		if wanted > w.left.Of(local.Budget(b)) {
+			local.AddName(&s.cut, name)
 		}
 	}
-	return true
 }
 
 func (s *dpor) isSought(goal string) bool {
@@ -104,7 +113,7 @@ func (s *dpor) lookOut(group *stateGroup, inbox local.Bits, limit cost) *outlook
 	for at := 0; at < len(states.Points); at++ {
 		from := states.Points[at]
 		edges, offered := s.graph.Edges(from.State, inbox, from.Spent)
-		o.cut |= offered &^ local.Affordable(offered, from.Spent, limit)
+		o.wants.note(offered, from.Spent)
 		for _, e := range edges {
 			to := local.Point{State: e.To, Spent: from.Spent + e.Budget.One()}
 			if e.Delivery && !inbox.Has(uint32(e.Input)) || !to.Spent.Within(limit) {

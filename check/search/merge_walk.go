@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -24,7 +25,7 @@ type walk struct {
 	ways []walkInput
 	// effects holds the steps that had any, by their effect.
 	effects     local.ByEffect[effectSteps]
-	wants       [local.MostBudgets]uint8
+	wants       wants
 	initiatives []local.Spent
 	// active has the inputs that did anything.
 	active local.Bits
@@ -62,7 +63,7 @@ func (s *merger) newWalk(v *view) *walk { return s.walkUpTo(v, math.MaxInt64) }
 func (s *merger) walkUpTo(v *view, most int64) *walk {
 	w := walkPool.Get().(*walk)
 	w.merger, w.muted, w.base = s, v.muted, s.bases.At(v.base)
-	w.inbox, w.ways, w.wants = local.BitsOf(w.base.inbox), w.ways[:0], [local.MostBudgets]uint8{}
+	w.inbox, w.ways, w.wants = local.BitsOf(w.base.inbox), w.ways[:0], wants{}
 	w.initiatives, w.active, w.abandoned = nil, w.active[:0], false
 	w.reached.Reset()
 	w.effects.Reset()
@@ -112,11 +113,7 @@ func (w *walk) reach(s walkStep) {
 func (w *walk) visit(at int) {
 	from := w.reached.Points[at]
 	edges, offered := w.edges(from.State, w.inbox, from.Spent)
-	for b := range local.Budget(len(w.graph.Budgets)) {
-		if offered&(1<<b) != 0 {
-			w.wants[b] = max(w.wants[b], uint8(from.Spent.Of(b)+1))
-		}
-	}
+	w.wants.note(offered, from.Spent)
 	for _, e := range edges {
 		to, ok := w.follow(from, e)
 		if !ok {
@@ -143,6 +140,17 @@ func (w *walk) visit(at int) {
 		default:
 			w.later = append(w.later, s)
 		}
+	}
+}
+
+// wants holds, for each budget, the most that a node would spend of it.
+type wants [local.MostBudgets]uint8
+
+// note takes in a state that offers actions from some budgets.
+func (w *wants) note(offered uint16, spent local.Spent) {
+	for offered &^= 1 << local.Free; offered != 0; offered &= offered - 1 {
+		b := local.Budget(bits.TrailingZeros16(offered))
+		w[b] = max(w[b], uint8(spent.Of(b)+1))
 	}
 }
 
@@ -189,8 +197,7 @@ type viewOutputs struct {
 	// noise, and all in an over-approximation.
 	unasked []*local.OutputInfo
 	goals   []costed
-	// wants holds, for each budget, the most that the node would spend of it.
-	wants [local.MostBudgets]uint8
+	wants   wants
 
 	// The rest guides over-approximation. Initiatives lists what the node will have spent after
 	// each step that both spends and has an output, such as a request or a timeout.
