@@ -25,7 +25,7 @@ func byCases(t *testing.T, count *tally) method {
 		report, err := search.ByCases(ctx, sys, search.Options{Workers: 2, Certificate: &written})
 		if err == nil && report.Outcome == check.Incomplete && ctx.Err() == nil {
 			count.doubts.Add(1)
-			return fullyReduced()[1].run(ctx, sys)
+			return search.Merge(ctx, sys, search.Options{Workers: 2})
 		}
 		if count.answers.Add(1); err == nil && report.Outcome == check.Safe {
 			if err := toy.Verify(ctx, written.Bytes(), sys); err != nil {
