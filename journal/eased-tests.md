@@ -511,6 +511,8 @@ Fake pages in `internal/node` now state that their pull had no doubts, which the
 Three tests in `check/search/dpor_test.go` count the runs of a program that can break no promise, and one counts the states of Lamport's Paxos that a monitor is shown.
 [Outlooks](stateless-search.md#outlooks) end the first kind after one run, and may show a monitor more than can happen. So those four now turn outlooks off, and demand the same counts as before.
 With outlooks on, one new test demands that single run, and another that no state of Lamport's Paxos is missed. Every random program is searched both with and without them.
+A second reader found the four as strict, since without outlooks the search is the old one. No test now shows that the default search gives a monitor only real states, and by design it does not.
+The new mix had also shifted an index, so that the stateless search answered for a doubt of the proof by cases, in place of the merging search. That is undone.
 
 ## A further reading of the changes above
 

@@ -120,6 +120,39 @@ With outlooks, every mix of the other reductions agreed with brute force on 5,00
 The search was also given 46 planted bugs of the replica, each in its own rung and with 25 s on one core. It found 43, and called none safe. It ran out of time on
 `batch-mixes-slots`, `outbid-vote-is-no-vote` and `promises-answer-reads`. The ladder finds the last two only by sampling.
 
+### A second reading
+
+A second reader tried to make outlooks, and the quicker verifier of [five by three](five-by-three.md), call something safe that is not. **No verdict was wrong, but one line of the report was.**
+Each outlook is allowed all that is left of a budget. So if two nodes each wanted the last timeout, neither was cut short, and the report said that the budget "cut nothing". The nodes' wants are now added up.
+The report may now say "cut some runs short" needlessly, since an outlook holds states that no run has.
+
+An outlook ends a run only where little can still go wrong, so the new random programs get one fault or one goal at a time. Each rule in turn is made to panic, and then to be the only goal.
+They ask and answer, crash and time out, on all five networks, with no monitor or with one that remembers the order of the last two events.
+
+| attempt | result |
+|---|---|
+| 1,000 such programs, against brute force | All agreed. Outlooks saved runs in 53 of the first 100. |
+| The certificates of 200, as written and in 20 altered copies, offered for each variant with a rule that can fire and panics | None held. |
+| Five mistakes planted in the outlooks, and two in the verifier's new lines | Those two tests caught all seven. |
+| A stateless search of a planted bug, with 25 time limits from 20 ms to 1.5 s | 15 found the bug, and 10 said that they were incomplete. |
+
+Seven new bugs were planted in `internal/core/paxos`. The merging and the stateless search gave the same verdict on each at every size. Every trace replayed with its bug, and broke nothing without it.
+`verdict check` with no bounds found all seven, each within 40 s on two cores.
+
+| bug | 3 x 2 with a crash, and 5 x 2 | 3 x 3, `--prompt --no-joins` | the true core's certificate of 3 x 2 with a crash |
+|---|---|---|---|
+| The promise that completes a quorum is not read. | found | found | rejected |
+| The third seat's vote is not read. | found | found | rejected |
+| A rejection counts as a vote. | found | found | rejected |
+| A learner takes its own vote for the decision. | found | found | rejected |
+| A second vote keeps the first one's value. | safe | found | rejected |
+| The first vote that is reported is adopted. | safe | found | holds |
+| A rejection frees a round of the vote that it had found. | safe | found | holds |
+
+The last three are safe at the smaller sizes without outlooks too. A certificate is not tied to a build: it holds for any handlers whose runs it covers.
+
+The lemma of a seal's quorum raised no false alarm in 10,000 samples of two scenarios. The request for huge pages was only read, and tried once with addresses limited to 4 GB.
+
 ## What failed, and wrong guesses
 
 - We expected this search to need its ten minutes, and the races to matter most. The choice of step did nearly all the
