@@ -179,7 +179,9 @@ func (call *call) advance() {
 		}
 	}
 	if l != nil {
-		call.try(l, direct)
+		if !call.waitElsewhere(l) {
+			call.try(l, direct)
+		}
 	} else if err := call.client.misdirection(); err != nil && call.inFlight() == 0 {
 		call.deny(err)
 	} else {

@@ -265,6 +265,7 @@ func (l *link) replace(conn stream.Caller) {
 	}
 	l.setState(conn, l.dialling)
 	l.pending, l.inFlight = map[uint64]*attempt{}, 0
+	l.waitRoom = waitRoom{}
 	l.quickest, l.leastPing, l.sounding, l.aside = 0, 0, false, false
 	l.silent, l.pinging, l.probing, l.served, l.refusingSince = false, false, false, false, time.Time{}
 }

@@ -45,6 +45,7 @@ type link struct {
 	health
 	demand
 	denials
+	waitRoom
 
 	pending  map[uint64]*attempt // sent and not answered, withdrawn or not
 	lastID   uint64
@@ -153,6 +154,8 @@ func (l *link) send(a *attempt) {
 	if a.immediate {
 		l.watched = append(l.watched, a)
 		l.watchFor(l.hedgeDelay)
+	} else {
+		l.waits++
 	}
 	l.write(a, request, now)
 }
@@ -207,6 +210,9 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 	}
 	if a.handle == nil {
 		l.noteReach(reply.Outcome, now)
+		if !a.immediate {
+			l.waits--
+		}
 	}
 	switch call := a.call; {
 	case a.handle != nil:
@@ -224,8 +230,13 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 		if call.forget(a); call.inFlight() == 0 {
 			call.try(l, a.direct)
 		}
+	case !a.immediate:
+		l.noteShedWait(now)
+		if a.call, a.refused, a.unheld = nil, true, true; !call.waitElsewhere(l) {
+			call.fail(a, ErrOverloaded)
+		}
 	default:
-		a.refused, a.unheld = true, !a.immediate
+		a.refused = true
 		call.fail(a, ErrOverloaded)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -97,6 +98,96 @@ func TestANodeThatShedsAWaitKeepsThoseThatItHolds(t *testing.T) {
 		defer s.Client.mu.Unlock()
 		if len(held) != 50 || slices.Max(slices.Collect(maps.Values(held))) > 0 {
 			t.Errorf("the slots whose waits were held, with their repeats: %v", held)
+		}
+	})
+}
+
+// One node has no room for waits, and the other four have room for all.
+func TestAWaitThatIsShedGoesToANodeWithRoom(t *testing.T) {
+	const waits = 100
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.set(down)
+		time.Sleep(time.Second)
+		held, full := map[string]int{}, s.layout.Nodes[0].Address
+		s.mu.Lock()
+		s.dial = func(ctx context.Context, address string) (stream.Caller, access.Binding, error) {
+			conn, binding, err := s.accept(ctx, address)
+			crowded := &crowdedConn{conn.(*simulatedConn), waits, held}
+			if address == full {
+				crowded.room = 0
+			}
+			return crowded, binding, err
+		}
+		s.mu.Unlock()
+		s.set(usual)
+		s.offer(100, 2*time.Second, forever).Wait()
+		for i := range waits {
+			go func() { _, _ = s.Wait(t.Context(), strconv.Itoa(i)) }() // it ends with the test
+		}
+		time.Sleep(longPoll)
+		s.Client.mu.Lock()
+		defer s.Client.mu.Unlock()
+		if len(held) < waits {
+			t.Errorf("no node holds %d of %d waits", waits-len(held), waits)
+		}
+	})
+}
+
+// roomyConn leads to a node that holds so many waits at a time, each until its end.
+type roomyConn struct {
+	*simulatedConn
+	room, shed, reads *atomic.Int32
+}
+
+func (c roomyConn) Send(call stream.Call) {
+	reply, after, held := stream.Reply{ID: call.ID, Outcome: stream.Undecided}, time.Millisecond, 0
+	switch {
+	case call.Kind != stream.Read:
+		c.simulatedConn.Send(call)
+		return
+	case call.Wait == 0:
+		c.reads.Add(1)
+	case c.room.Add(-1) >= 0:
+		after, held = call.Wait, 1
+	default:
+		c.room.Add(1)
+		c.shed.Add(1)
+		reply.Outcome = stream.Overloaded
+	}
+	time.AfterFunc(after, func() {
+		c.room.Add(int32(held))
+		select {
+		case c.replies <- reply:
+		case <-c.open.Done():
+		}
+	})
+}
+
+// The nodes have room for 105 waits in all, and one of them for most.
+func TestWaitsFindTheirRoomAgainWithoutAPlainRead(t *testing.T) {
+	const waits = 100
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.set(down)
+		time.Sleep(time.Second)
+		var shed, reads atomic.Int32
+		s.mu.Lock()
+		s.dial = func(ctx context.Context, address string) (stream.Caller, access.Binding, error) {
+			conn, binding, err := s.accept(ctx, address)
+			room := new(atomic.Int32)
+			if room.Store(5); address == s.layout.Nodes[0].Address {
+				room.Store(85)
+			}
+			return roomyConn{conn.(*simulatedConn), room, &shed, &reads}, binding, err
+		}
+		s.mu.Unlock()
+		s.set(usual)
+		s.offer(100, 2*time.Second, forever).Wait()
+		for i := range waits {
+			go func() { _, _ = s.Wait(t.Context(), strconv.Itoa(i)) }() // it ends with the test
+		}
+		time.Sleep(time.Minute)
+		if polls := int32(waits * time.Minute / longPoll); reads.Load() != waits || shed.Load() == 0 || shed.Load() > polls {
+			t.Errorf("%d waits took %d plain reads, and were shed %d times in %d polls", waits, reads.Load(), shed.Load(), polls)
 		}
 	})
 }

@@ -437,3 +437,4 @@ Found in release 0.2.0:
 - [The chart lost its majority if a pod was replaced while a zone was down](pod-stayed-pending-beside-a-dead-zone.md)
 - [A proposal that had waited for a rival was refused](parked-proposal-lost-its-record.md)
 - [Slow reads outlasted a catch-up](slow-reads-outlasted-a-catch-up.md)
+- [Shed waits of the Go client went back to the full node](shed-waits-went-back-to-the-full-node.md)
