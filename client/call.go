@@ -253,7 +253,7 @@ func (call *call) answer(a *attempt, reply stream.Reply, now time.Time) {
 			a.link.observe(reply.Outcome, now.Sub(a.since))
 		}
 		for _, l := range beaten {
-			l.markSuspect(errOvertaken)
+			l.markOvertaken()
 		}
 	}
 	call.endBackoff(reply.Outcome)

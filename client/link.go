@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"container/heap"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -245,6 +244,7 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 func (l *link) noteReach(outcome stream.Outcome, now time.Time) {
 	if outcome == stream.Won || outcome == stream.Undecided {
 		l.refusingSince, l.served, l.hastyDrops = time.Time{}, true, 0
+		l.waitsInDoubt = false
 	} else if outcome == stream.Unavailable && l.refusingSince.IsZero() {
 		l.refusingSince = now
 	}
@@ -271,8 +271,17 @@ func (l *link) adjustWindow(outcome stream.Outcome, now time.Time) {
 }
 
 // abandon fails every attempt, the oldest first, so that its call moves on.
-func (l *link) abandon(cause error) {
-	attempts := slices.SortedFunc(maps.Values(l.pending), func(a, b *attempt) int { return cmp.Compare(a.id, b.id) })
+func (l *link) abandon(cause error) { l.abandonBut(false, cause) }
+
+// abandonBut may spare the waits that have been sent.
+func (l *link) abandonBut(waits bool, cause error) {
+	var attempts []*attempt
+	for _, a := range l.pending {
+		if !a.withdrawn() && (a.immediate || !waits) {
+			attempts = append(attempts, a)
+		}
+	}
+	slices.SortFunc(attempts, func(a, b *attempt) int { return cmp.Compare(a.id, b.id) })
 	for l.queue.len() > 0 {
 		attempts = append(attempts, heap.Pop(&l.queue.attempts).(*attempt))
 	}

@@ -191,3 +191,66 @@ func TestWaitsFindTheirRoomAgainWithoutAPlainRead(t *testing.T) {
 		}
 	})
 }
+
+// stallingConn leads to a node that holds every wait, and while it stalls answers a plain read only after that time.
+type stallingConn struct {
+	*simulatedConn
+	stall *atomic.Int64
+	held  *atomic.Int32
+}
+
+func (c stallingConn) Send(call stream.Call) {
+	if call.Kind != stream.Read {
+		c.simulatedConn.Send(call)
+	} else if call.Wait > 0 {
+		c.held.Add(1)
+	} else {
+		time.AfterFunc(time.Millisecond+time.Duration(c.stall.Load()), func() {
+			select {
+			case c.replies <- stream.Reply{ID: call.ID, Outcome: stream.Undecided}:
+			case <-c.open.Done():
+			}
+		})
+	}
+}
+
+func TestWaitsLeaveAnOvertakenNodeOnlyIfItStaysSilent(t *testing.T) {
+	const waits = 100
+	for stall, moves := range map[time.Duration]bool{300 * time.Millisecond: false, time.Hour: true} {
+		simulated(t, func(t *testing.T, s *simulation) {
+			s.set(down)
+			time.Sleep(time.Second)
+			var stalled atomic.Int64
+			var held atomic.Int32
+			s.mu.Lock()
+			s.dial = func(ctx context.Context, address string) (stream.Caller, access.Binding, error) {
+				conn, binding, err := s.accept(ctx, address)
+				stalling := stallingConn{conn.(*simulatedConn), new(atomic.Int64), &held}
+				if address == s.layout.Nodes[0].Address {
+					stalling.stall = &stalled
+				}
+				return stalling, binding, err
+			}
+			s.mu.Unlock()
+			s.set(usual)
+			s.offer(100, 2*time.Second, forever).Wait()
+			for i := range waits {
+				go func() { _, _ = s.Wait(t.Context(), strconv.Itoa(i)) }() // it ends with the test
+			}
+			time.Sleep(time.Second)
+			stalled.Store(int64(stall))
+			began := time.Now()
+			for i := range waits {
+				_, _ = s.Read(t.Context(), strconv.Itoa(i)) // the node is overtaken at the first that it gets
+				if time.Since(began) > time.Duration(i+2)*time.Millisecond {
+					break
+				}
+			}
+			atMost(t, "a read beside the stalled node", time.Since(began), 250*time.Millisecond)
+			time.Sleep(maxHedgeDelay + 2*firstWaitPause)
+			if moved := held.Load() - waits; moved > 0 != moves {
+				t.Errorf("%d waits have left a node that stalled for %v", moved, stall)
+			}
+		})
+	}
+}

@@ -16,6 +16,9 @@ type waitRoom struct {
 	waits      int // sent and not answered
 	mostWaits  int // how many those were when the node last shed one
 	waitShedAt time.Time
+
+	waitsInDoubt bool // the node has been overtaken, and has not shown since that it reaches a majority
+	overtakenAt  time.Time
 }
 
 func (r *waitRoom) noteShedWait(now time.Time) { r.mostWaits, r.waitShedAt = r.waits, now }
@@ -37,4 +40,21 @@ func (call *call) waitElsewhere(node *link) bool {
 		}
 	}
 	return false
+}
+
+// markOvertaken is markSuspect for a node that may only have been slow for a moment. Its waits stay if it soon shows that it reaches a
+// majority, as by its late answer. To move thousands takes as many plain reads, which would make the next node look slow in turn.
+func (l *link) markOvertaken() {
+	l.beginSuspicion()
+	l.abandonBut(true, errOvertaken)
+	if l.waits == 0 || l.waitsInDoubt {
+		return
+	}
+	l.waitsInDoubt, l.overtakenAt = true, time.Now()
+	l.client.after(maxHedgeDelay, func() {
+		if l.waitsInDoubt && time.Since(l.overtakenAt) >= maxHedgeDelay {
+			l.waitsInDoubt = false
+			l.markSuspect(errOvertaken)
+		}
+	})
 }
