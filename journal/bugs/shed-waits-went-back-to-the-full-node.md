@@ -18,7 +18,7 @@ An overtaken node keeps its waits if it shows within 0.5 s that it reaches a maj
 | Take a shed wait to each other replica in turn, and remember nothing | When all nodes were full it tripled the shed waits, to 130 a minute for each, where a test allows 70. |
 | Have `Wait` begin at the next replica after each early answer | Not built. Each shed wait would still cost a plain read, and would stay in a far region. |
 | Remember each node's room | Eleven of twelve runs sent at most 3,600 requests a second. The other sent 12,900, and a trace of further runs showed the second cause. |
-| **That, and an overtaken node keeps its waits** | Chosen. Nineteen runs sent at most 4,600 a second, with some 200 runnable threads on the machine. |
+| **That, and an overtaken node keeps its waits** | Chosen. Nineteen runs sent at most 4,700 a second, with some 200 runnable threads on the machine. |
 
 **Tests.** `TestAWaitThatIsShedGoesToANodeWithRoom`, `TestWaitsFindTheirRoomAgainWithoutAPlainRead`, `TestWaitsLeaveAnOvertakenNodeOnlyIfItStaysSilent`.
 
