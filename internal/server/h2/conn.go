@@ -127,7 +127,7 @@ type Conn struct {
 	due        []func()           // to be called by unlock
 	reading    bool               // the reader has input at hand, and will wake the writer when it pauses
 	offered    bool               // a table for headers
-	warned     bool               // the first GOAWAY has been sent
+	warning    *time.Timer        // set once the first GOAWAY has been sent
 	retired    bool               // the last GOAWAY has been sent, so no more requests begin
 	ending     bool               // the writer is to send what it has, and stop
 	aborted    bool               // the socket is closed, or about to be
@@ -217,8 +217,10 @@ func (c *Conn) abort() {
 	c.mu.Lock()
 	c.end()
 	c.aborted = true
-	if c.lingering != nil {
-		c.lingering.Stop()
+	for _, timer := range [...]*time.Timer{c.warning, c.lingering} {
+		if timer != nil {
+			timer.Stop()
+		}
 	}
 	c.unlock()
 	c.socket.To.Close()
@@ -264,14 +266,13 @@ func (c *Conn) unlock() {
 // warn tells the client to begin no more requests, and retires once those that it has already sent have arrived (RFC 9113, 6.8).
 // A load balancer cannot always repeat a request that was refused.
 func (c *Conn) warn() {
-	if c.warned || c.retired || c.ending {
+	if c.warning != nil || c.retired || c.ending {
 		return
 	}
 	const anyStream = 1<<31 - 1
-	c.warned = true
 	c.out.control(http2.FrameGoAway, 0, 0, anyStream, uint32(http2.ErrCodeNo))
 	c.out.ping(0, warningPing)
-	time.AfterFunc(longestWarning, func() {
+	c.warning = time.AfterFunc(longestWarning, func() {
 		c.mu.Lock()
 		defer c.unlock()
 		c.retire()

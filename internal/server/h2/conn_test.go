@@ -1,15 +1,20 @@
 package h2
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
+	"weak"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -571,6 +576,23 @@ func TestAHeadMeansTheSameWhileTheTableOfHeadersChanges(t *testing.T) {
 			if got := c.headers[id]; len(got) != 3 || got[0].Value != "text/plain" || got[1].Value != today().text {
 				c.t.Fatalf("answer %d has the headers %v", id, got)
 			}
+		}
+	})
+}
+
+// A node that is short of memory closes connections until it finds room, and looks again after 20 ms.
+func TestAConnectionThatClosesAfterItsWarningHoldsNoMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		go io.Copy(io.Discard, far)
+		stopping, stop := context.WithCancel(t.Context())
+		conn := weak.Make(serve(stopping, near, testConfig, new(site)))
+		stop()
+		synctest.Wait()
+		far.Close()
+		time.Sleep(20 * time.Millisecond)
+		if runtime.GC(); conn.Value() != nil {
+			t.Error("the connection is still in memory")
 		}
 	})
 }

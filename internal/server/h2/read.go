@@ -255,7 +255,7 @@ func (c *Conn) handleControl(frame http2.Frame) error {
 		switch {
 		case !f.IsAck():
 			c.out.ping(http2.FlagPingAck, f.Data)
-		case c.warned && f.Data == warningPing:
+		case c.warning != nil && f.Data == warningPing:
 			c.retire()
 		default:
 			c.noteEcho(f.Data)
