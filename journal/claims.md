@@ -32,7 +32,7 @@ An attempt reads the holders, puts an intent on every name, and proposes its fat
 | rights | A claim needs the right to propose for every name, and is refused whole without it. To ask for a holder needs the right to read. Only the winner's identity is told that it won. Whoever may list a name sees the owner and the last name of each claim on it. |
 | rate limits | A claim counts as one proposal for each name. It is let in as one call, and the identity's next calls pay for the rest. |
 | seals | A holder stays, and a winner's retry wins. A claim on a sealed name without a holder gets `410`, and holds none. A claim that is in flight during the seal can still win by an earlier intent, and a listing of the prefix then has no holder for it: [see below](#wins-that-a-seal-overtakes). Whoever finds an open intent on a sealed name makes it yield, so "never held" is final. |
-| retirement and retention | A name goes whole, and every claim with it gets `410`. The claim's other names keep their holders. The fate is under the last name, which a rule by date retires last. An intent whose fate is retired means "unknown", and never "free". So a loser puts a release after each of its intents before it answers, as does any reader. Only a claim that died or was in flight when its last name was retired can leave such a name, which then gets `410` for ever. So does a name that was won during a seal of everything. |
+| retirement and retention | A name goes whole, and every claim with it gets `410`. The claim's other names keep their holders. The fate is under the last name, which a rule by date retires last. An intent whose fate is retired means "unknown", and never "free". So a loser puts a release after each of its intents before it answers, as does any reader. Only a claim that died or was in flight when its last name was retired can leave such a name, which then gets `410` for ever. |
 | the feed and listings | They show the slots as they are, and a seal's digest covers them. Keys are hashed. |
 | export, import, backup | The slots are carried like those of a chain. A claim that was answered before the backup's time is whole in it. An export of one prefix has the holders of its names. An import overwrites no holder, and prints the conflict. |
 | a restore or a recovery with gaps | Nobody is told of a holder before the holder's slot has it, and a winner's retry checks every name again. So a cluster never gives a name two holders, whatever it has lost. A win that was told survives the loss of any one slot, since the holder and the intent with its fate each prove it. A name that has lost both is free, as any lost slot is, and the winner's retry takes it back. If a rival was quicker, that retry gets `410`, and neither "all" nor "none". So can one of two claims that race over a gap. A loser whose rival is lost gets `410` too, until the name is held again. |
@@ -57,7 +57,7 @@ Plain proposals pass no new code. In three runs each, in turn, `BenchmarkDecisio
 
 ## Checking it
 
-`go test -tags heavy ./internal/core/claim` searches fifteen scenarios completely, with 53 to 31,000 states each, and requires that seventeen planted bugs are found. The search ends a claim after three attempts.
+`go test -tags heavy ./internal/core/claim` searches eighteen scenarios completely, and requires that nineteen planted bugs are found. The search ends a claim after three attempts.
 One seed in eight of the simulator makes claims. With claims drawn wherever they can be, 800 seeds passed.
 
 A second reader ran kills, freezes, seals, retirements, an upgrade, and imports that lacked up to half their lines. No name was held twice, but there were these faults:
@@ -82,10 +82,21 @@ After an export of `b/` and an import, those names were "sealed without a holder
 
 No order of writes cures that. Two names can be sealed at any two moments, so what is stored under each cannot alone decide the claim. There are two changes instead:
 
-- **A proof.** Whoever finds that a sealed name is won copies the fate to the name `verdict-claims`, before anybody is told. A reader looks there when a fate is retired. That is one small slot for each such claim, kept for ever. So it has no owner, and the intent has that instead.
-- **An export of a prefix adds the holder,** if only a slot outside the prefix shows the win.
+- **A proof.** Whoever finds that a sealed name is won copies the fate to a name that is kept for proofs, before anybody is told. A reader looks there when a fate is retired. That is one small slot for each such claim, kept for ever. So it has no owner, and the intent has that instead.
+- **An export of a prefix adds the holder,** if only a slot under another name shows the win.
 
-In the same trial, none of 373 wins was then lost in either way. The scenario `seal-and-retire` checks the proof. A seal of everything also seals the proofs, which is a known issue.
+In the same trial, none of 373 wins was then lost in either way. The scenario `seal-and-retire` checks the proof.
+
+That first left a loss. The proofs were under `verdict-claims`, and a holder was told even if its proof could not be stored. So `seal --all`, or a seal or retirement of `v`, brought the loss back.
+The rule is now in the model's judge: **once anybody is told a name's holder, every later answer about that name has that holder, until the name itself is retired.** It took four changes:
+
+- **No proof, no holder.** If the proof's slot is sealed, the claim is *cut short*. The claimant and readers get `410` with those words, and rivals get *sealed*. That slot is decided or void for good, so all nodes agree. The scenarios `seal-all` and `seal-all-rival` check it.
+- **The proofs' name begins with U+10FFFF.** No ordinary prefix, bound or date covers it, and a node refuses any retirement that does, unless it is of everything. To refuse `retire v` would have broken an order of 0.3.0, and to refuse it only while proofs exist would race with the first proof.
+- **A stored refusal hides no holder.** A rival that had once found a name "unknown" kept its `410` after a slow winner had written the holder. Its retry now loses to that holder. The scenario is `retire-rival`.
+- **An export of a prefix with both names adds the holder too.** It has no proofs, so the new cluster lost the win if the last name was retired before anybody asked.
+
+The price is that a claim which is cut short holds neither all nor none: its other names may show it as their holder, as after a restore with gaps.
+A proof among the cluster's own slots would avoid that, since no seal reaches them. It was not built, because those slots are not clients' decisions, which are what exports and backups carry.
 
 Two other cures were argued. To let holders pass a seal would change its digest afterwards. To close a prefix to new intents first, settle the open ones, and only then seal would also cure listings and `seal --all`, but needs a new stage of marker in the core.
 

@@ -8,6 +8,7 @@ import (
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/claim"
 	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/transport/stream"
@@ -66,6 +67,8 @@ func (a *api) carry(r *http.Request, query url.Values, retire bool) (any, error)
 	switch {
 	case err != nil:
 		err = retention.Mistaken(err)
+	case order.Retire && claim.Strands(order.Span.Span):
+		err = retention.Mistaken(errors.New("these names include the proofs by which sealed names keep their holders; only a retirement of the whole cluster may take those"))
 	case order.Retire: // an order that deletes nothing may restore the marker of an earlier release
 		err = admin.CheckWhole(r.Context(), a.node, order.Span.Span)
 	default:

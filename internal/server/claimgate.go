@@ -81,6 +81,9 @@ func concludeClaim(got claim.Answer, err error, claims bool) (node.Result, *prob
 		return node.Result{Outcome: node.Undecided}, errNotHeld
 	case got.Outcome == claim.Sealed:
 		return node.Result{Outcome: node.Sealed}, problem.Sealed.Because("the name %q is sealed without a holder, so no claim with it can win; do not ask again", got.Name)
+	case got.Outcome == claim.CutShort:
+		return node.Result{Outcome: node.Retired}, problem.Retired.Because(
+			"the claim on the name %q was cut short by a seal, so nobody holds that name; do not act on that claim, and do not ask again", got.Name)
 	}
 	return node.Result{Outcome: node.Retired}, problem.Retired.Because(
 		"what became of the name %q is retired, or was lost in a restore, so a claim with it may have won; look in your own records, and do not ask again", got.Name)

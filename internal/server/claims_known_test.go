@@ -58,22 +58,6 @@ func TestKnownIssueALoserWhoseRivalAnImportLacksGets410AndLaterAnotherAnswer(t *
 	known.Issue(t, broken)
 }
 
-func TestKnownIssueAWinThatASealOfEverythingOvertookIsLostWithItsLastName(t *testing.T) {
-	a, _, _ := startCluster(t)
-	a.importSlots("day/1\x1fc00000000", fateUnderZ+"A", fateUnderZ, winOf("A"))
-	a.finishOrder("seal", "day/")
-	a.finishOrder("seal", "verdict-") // which a seal of everything includes
-	a.get("/v1/claims/day/1").has(`"owner":"A"`)
-	a.finishOrder("retire", "z")
-	eventually(t, "it is retired", func() bool { return a.get("/v1/claims/z").says("problem:retired") })
-	var broken error
-	if got := a.get("/v1/claims/day/1"); !got.says(`"owner":"A"`) {
-		got.isProblem(410, "retired")
-		broken = errors.New("a name that is not retired has lost its holder")
-	}
-	known.Issue(t, broken)
-}
-
 func TestKnownIssueAListingLacksAHolderThatASealOvertook(t *testing.T) {
 	a, _, _ := startCluster(t)
 	a.importSlots("day/1\x1fc00000000", fateUnderZ+"A", fateUnderZ, winOf("A"))

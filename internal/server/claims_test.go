@@ -144,6 +144,43 @@ func TestAWinThatASealOvertookIsExportedAndOutlivesItsLastName(t *testing.T) {
 	eventually(t, "the owner is erased", func() bool { return !strings.Contains(a.exportOf(""), "secret") })
 }
 
+func TestASealOfEverythingKeepsAHolderThatWasToldAndCutsShortOneThatWasNot(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	other := "z\x1fc" + strings.Repeat("1", 32) + "00000000"
+	a.importSlots("day/1\x1fc00000000", fateUnderZ+"A", fateUnderZ, winOf("A"), "day/2\x1fc00000000", other+"B", other, winOf("B"))
+	a.finishOrder("seal", "day/")
+	a.finishOrder("seal", "verdict-")
+	a.get("/v1/claims/day/1").has(`"owner":"A"`)
+	eventually(t, "all is sealed", func() bool { return a.order("/v1/books/seal?all=true", "").says(`"receipt"`) })
+	b.get("/v1/claims/day/2").isProblem(410, "retired")
+	b.get("/v1/claims/day/2").has("cut short by a seal")
+	b.claim("C", "day/2").isProblem(410, "sealed")
+	if lines := a.exportOf("day/"); !strings.Contains(lines, `day/1\u001fc"`) || strings.Contains(lines, `day/2\u001fc"`) {
+		t.Errorf("the export must have the first holder alone: %s", lines)
+	}
+	const last = "%F4%8F%BF%BF"
+	for _, span := range []string{"prefix=" + last, "prefix=" + last + "verdict-claims", "prefix=&before=" + last + "z"} {
+		a.order("/v1/books/retire?"+span, "").has("the proofs by which")
+	}
+	a.finishOrder("retire", "v")
+	a.finishOrder("retire", "z")
+	eventually(t, "it is retired", func() bool { return b.get("/v1/claims/z").says("problem:retired") })
+	b.get("/v1/claims/day/1").has(`"owner":"A"`)
+	b.claim("C", "day/1").is(200, lostTo("day/1", "A"))
+	b.get("/v1/claims/day/2").isProblem(410, "retired")
+}
+
+func TestAnExportOfBothNamesHasTheHolderThatASealOvertook(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	a.importSlots("z/1\x1fc00000000", "z/2"+fateUnderZ[1:]+"A", "z/2"+fateUnderZ[1:], winOf("A"))
+	a.finishOrder("seal", "z/")
+	if lines := a.exportOf("z/"); !strings.Contains(lines, `z/1\u001fc"`) {
+		t.Errorf("the export has neither the proof nor the holder: %s", lines)
+	}
+}
+
 func (m *member) importSlots(slotsAndValues ...string) {
 	m.t.Helper()
 	var lines []map[string]string

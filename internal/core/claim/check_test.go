@@ -80,6 +80,27 @@ var scenarios = []scenario{{
 	budgets: map[string]int{"seal": 1, "retire": 1},
 	goals:   []string{"A won", "A sealed", "A retired", "?x won", "?x sealed"},
 }, {
+	name:    "seal-all",
+	nodes:   [][]task{{"A:xy", "A:xy"}, {"?x", "?x"}},
+	closes:  "x",
+	retires: "y",
+	shuts:   []string{proofName, "y"},
+	budgets: map[string]int{"seal": 3, "retire": 1},
+	goals:   []string{"A won", "A sealed", "A cut-short", "?x won", "?x cut-short", "?x retired"},
+}, {
+	name:    "seal-all-rival",
+	nodes:   [][]task{{"A:xy"}, {"B:xz"}},
+	closes:  "x",
+	shuts:   []string{proofName},
+	budgets: map[string]int{"seal": 2},
+	goals:   []string{"A won", "A cut-short", "B lost", "B sealed", "B cut-short"},
+}, {
+	name:    "retire-rival",
+	nodes:   [][]task{{"A:xz"}, {"B:xy", "?x", "B:xy"}},
+	closes:  "z",
+	budgets: map[string]int{"retire": 1},
+	goals:   []string{"B retired", "B lost", "?x won"},
+}, {
 	name:    "import",
 	before:  []task{"A:xy"},
 	nodes:   [][]task{{"A:xy"}},
@@ -155,7 +176,9 @@ var plantedBugs = []struct{ name, file, right, wrong, scenario, words string }{
 	{"a sealed name is taken on trust", "claim.go", "return !n.sealed })", "return true })", "restore", "held twice"},
 	{"a holder is told before it is written", "names.go", "held.writeHolders(s)", "held[:0].writeHolders(s)", "reader", "held twice"},
 	{"a win on a sealed name gets no proof", "names.go", "held.writeProofs(s)", "held[:0].writeProofs(s)", "seal-and-retire", "lost a holder|retired for no reason"},
-	{"a former winner is told that it holds none", "claim.go", "all.heldBy(id) >= 0 || ", "", "import", "holds none|loses to no rival"},
+	{"a holder is told though its proof is sealed", "sealed.go", "found[i].State != chain.Decided {", "found[i].State == chain.Gone {", "seal-all", "lost a holder|retired for no reason"},
+	{"a stored refusal hides the holder", "claim.go", "all.heldBy(id) >= 0:", "all.heldBy(id) >= 0 || refusal.Outcome == Retired:", "retire-rival", "lost a holder"},
+	{"a former winner is told that it holds none", "claim.go", "all.heldBy(id) >= 0:", "false:", "import", "holds none|loses to no rival"},
 }
 
 func TestTheSearchFindsEachPlantedBug(t *testing.T) {

@@ -9,8 +9,8 @@
 // only after all earlier ones of its name have failed. So no two claims win one name. An attempt that is in the way is made to yield,
 // and its claim goes on with the next attempt. So a claim loses only to a holder.
 //
-// Nobody is told of a holder before the name's own slot for that has it, unless the name is sealed. So a name has one
-// holder even if a restore has lost some of these slots.
+// Nobody is told of a holder before the name's own slot for that has it, or the name is sealed and has a proof. So a name has one
+// holder even if a restore has lost some of these slots, and keeps it until that name is retired.
 //
 // Any number of nodes may work on one claim at once. All they share is the slots.
 package claim
@@ -105,6 +105,8 @@ func (all names) try(s Slots, slot string, win record) (_ []chain.Slot, err erro
 	if stop := slices.IndexFunc(all, stops); stop >= 0 {
 		if fate = (record{Outcome: all[stop].stands.Outcome, Name: stop}); fate.Outcome == Won {
 			fate.Outcome = Lost
+		} else if fate.Outcome == CutShort {
+			fate.Outcome = Sealed
 		}
 	} else if own := all.heldBy(win.Claim); own >= 0 { // it has won before, perhaps as another identity
 		fate = all[own].stands
@@ -120,7 +122,7 @@ func (all names) refuse(s Slots, id string, refusal Answer) (Answer, error) {
 	switch now, err := Holder(s, refusal.Name); {
 	case err != nil:
 		return Answer{}, err
-	case all.heldBy(id) >= 0 || refusal.Outcome == Retired: // it had won before a restore, so it must not be told that it holds none
+	case all.heldBy(id) >= 0: // it had won before a restore, so it must not be told that it holds none
 	case now.Outcome == Won:
 		return Answer{Lost, now.Name, now.Owner}, nil
 	case refusal.Outcome == Sealed && now.Outcome != Retired:
@@ -142,7 +144,9 @@ func (c Claim) confirm(s Slots, all names, win record) (Answer, error) {
 		return Answer{}, err
 	}
 	for _, n := range all {
-		if n.stands != win {
+		if n.stands.Outcome == CutShort {
+			return Answer{Outcome: CutShort, Name: n.name}, nil
+		} else if n.stands != win {
 			return Answer{Outcome: Retired, Name: n.name}, nil
 		}
 	}
@@ -155,7 +159,7 @@ func (c Claim) confirm(s Slots, all names, win record) (Answer, error) {
 	return Answer{Lost, all[0].name, win.Owner}, nil
 }
 
-// Holder says how a name stood at some time during the call: Free, Won, Sealed or Retired.
+// Holder says how a name stood at some time during the call: Free, Won, Sealed, CutShort or Retired.
 func Holder(s Slots, name string) (Answer, error) {
 	one := namesOf(name)
 	_, err := one.readHolders(s)

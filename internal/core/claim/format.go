@@ -20,6 +20,7 @@ const (
 	Lost      Outcome = "lost"       // it holds none, since one has another holder
 	Sealed    Outcome = "sealed"     // it holds none, since one is sealed without a holder
 	Retired   Outcome = "retired"    // what it holds is not known, since a name is retired, or was lost and then taken
+	CutShort  Outcome = "cut-short"  // a name's win has no proof, and can get none: nobody holds that name, and the claim is of no use
 	KeyReused Outcome = "key-reused" // an identity has won with this key, and the caller has no identity to compare
 	yielded   Outcome = "yielded"    // the next attempt decides
 )
@@ -75,8 +76,9 @@ func fateSlot(last, id string, attempt uint32) string {
 	return fmt.Sprintf("%s%s%s%08x", last, chain.ClaimTag, id, attempt)
 }
 
-// proofName has the proofs of wins that a seal has overtaken: see sealed.go.
-const proofName = "verdict-claims"
+// proofName has the proofs of wins that a seal has overtaken: see sealed.go. It begins with the last character of Unicode,
+// so that no ordinary prefix or bound covers it.
+const proofName = "\U0010FFFFverdict-claims"
 
 func proofSlot(fate string) string { return holderSlot(proofName) + fate[len(fate)-fateDigits:] }
 

@@ -33,8 +33,9 @@ type scenario struct {
 	// These claims are made first, one by one. One whose owner is D or later dies before it proposes its fate.
 	before  []task
 	nodes   [][]task
-	closes  string // the name that may be sealed or retired
-	retires string // the name that may be retired, if that is another
+	closes  string   // the name that may be sealed or retired
+	retires string   // the name that may be retired, if that is another
+	shuts   []string // further names that a seal of everything reaches, each at its own time
 	budgets map[string]int
 	goals   []string
 }
@@ -50,6 +51,7 @@ type world struct {
 
 	slots           map[string]string // the decisions, also those that are retired
 	sealed, retired string            // a name, if any
+	shut            map[string]bool   // the further names that are sealed
 	late            map[chain.Op]bool // the proposals that may still win
 	nodes           []node
 
@@ -57,22 +59,22 @@ type world struct {
 	lost           int  // slots, by a restore before the first call
 	answers        map[task]Answer
 	settled        map[task]bool     // it was answered before the retirement
-	told           map[string]string // by name: its owner, or "nobody" for good
+	told           map[string]string // by name: its owner, or for good "nobody" or cut
 }
 
 type node struct {
-	task    int  // how many it has ended
-	sealed  bool // when the call began, one of its names was sealed and not won, and no proposal was late
-	held    bool // when the question began, its name had been won
-	told    bool // when the question began, somebody had been told its holder
-	excused bool // when the call began, an unanswered claim may have had an intent whose fate is retired later
+	task    int    // how many it has ended
+	sealed  bool   // when the call began, one of its names was sealed and not won, and no proposal was late
+	held    bool   // when the question began, its name had been won
+	told    string // when the call began, somebody had been told the holders of these of its names
+	excused bool   // when the call began, an unanswered claim may have had an intent whose fate is retired later
 	results []chain.Slot
 	ops     []chain.Op // that it waits for; a wait is {slot, waiting}
 	found   []chain.Slot
 	done    uint8 // the set of those that have a result in found
 }
 
-const waiting = "a wait"
+const waiting, cut = "a wait", "a claim that was cut short"
 
 var errWaits = errors.New("no result yet")
 
@@ -126,7 +128,7 @@ func (s *scenario) system() *check.System {
 		}
 	}
 	return &check.System{Name: s.name, Nodes: []string{"cluster"}, Budgets: budgets, Goals: s.goals, IgnoreCapacity: true, NewNode: func(int) check.Node {
-		w := &world{scenario: s, ids: ids, slots: map[string]string{}, late: map[chain.Op]bool{}, nodes: make([]node, len(s.nodes)),
+		w := &world{scenario: s, ids: ids, slots: map[string]string{}, shut: map[string]bool{}, late: map[chain.Op]bool{}, nodes: make([]node, len(s.nodes)),
 			answers: map[task]Answer{}, settled: map[task]bool{}, told: map[string]string{}, hurried: len(s.before) > 0}
 		for _, t := range s.before {
 			if a, err := t.claim().Settle(direct{w, t[0] >= 'D', new(int)}); err == nil {
@@ -193,8 +195,15 @@ func (w *world) Actions() (actions []check.Action) {
 		offer("loss", "lose", 0, j)
 	}
 	if w.scenario.closes != "" && (!w.began || w.lost == 0) { // a restore applies its seals before any call
-		offer("seal", "seal", 0, 0)
+		if w.sealed == "" {
+			offer("seal", "seal", 0, 0)
+		}
 		offer("retire", "retire", 0, 0)
+	}
+	for j, name := range w.scenario.shuts {
+		if !w.shut[name] {
+			offer("seal", "shut", 0, j)
+		}
 	}
 	return actions
 }
@@ -208,6 +217,8 @@ func (w *world) Act(env *check.Env, action string) {
 	switch n := &w.nodes[i]; verb {
 	case "seal":
 		w.sealed = w.scenario.closes
+	case "shut":
+		w.shut[w.scenario.shuts[j]] = true
 	case "retire":
 		w.retired = w.scenario.retirable()
 	case "lose":
@@ -221,7 +232,11 @@ func (w *world) Act(env *check.Env, action string) {
 		env.Reach("a proposal wins late")
 	case "call":
 		w.began, n.sealed, n.held = true, w.sealed != "" && strings.Contains(w.taskOf(i).names(), w.sealed) && len(w.winners(w.sealed)) == 0 && len(w.late) == 0, !w.taskOf(i).isClaim() && len(w.winners(w.taskOf(i).names())) > 0
-		n.told = !w.taskOf(i).isClaim() && cmp.Or(w.told[w.taskOf(i).names()], "nobody") != "nobody"
+		for name := range strings.SplitSeq(w.taskOf(i).names(), "") {
+			if !slices.Contains([]string{"", "nobody", cut}, w.told[name]) {
+				n.told += name
+			}
+		}
 		for t := range w.ids {
 			n.excused = n.excused || w.scenario.budgets["retire"] > 0 && strings.HasSuffix(string(t), w.scenario.retirable()) && !w.settled[t]
 		}
@@ -255,7 +270,7 @@ func (w *world) peek(slot string) chain.Slot {
 		return chain.Slot{State: chain.Gone}
 	case w.slots[slot] != "":
 		return chain.Slot{State: chain.Decided, Value: w.slots[slot]}
-	case name == w.sealed:
+	case name == w.sealed || w.shut[name]:
 		return chain.Slot{State: chain.Void}
 	}
 	return chain.Slot{}
@@ -313,6 +328,8 @@ func (w *world) run(env *check.Env, i int) {
 		env.Reach(fmt.Sprintf("%s %s", t, cmp.Or(a.Outcome, "free")))
 		w.judgeHolder(a, n)
 	}
+	// A holder that anybody was told is in every later answer about its name, until that name is retired.
+	require(a.Name == "" || a.Owner != "" || a.Name == w.retired || !strings.Contains(n.told, a.Name) || t.isClaim() && w.lost > 0, "%s has lost a holder that was told", a.Name)
 	*n = node{task: n.task + 1}
 }
 
@@ -358,6 +375,15 @@ func (w *world) tell(name, owner string) {
 	w.told[name] = owner
 }
 
+// mayBeCut reports whether a seal may have left a name's win without a proof.
+func (w *world) mayBeCut(name string) bool { return name == w.sealed && w.shut[proofName] }
+
+func (w *world) tellCut(name string) {
+	require(w.mayBeCut(name) && len(w.winners(name)) > 0, "%s is cut short for no reason", name)
+	require(cmp.Or(w.told[name], cut) == cut, "%s has lost a holder that was told", name)
+	w.told[name] = cut
+}
+
 func (w *world) judgeClaim(t task, a Answer, excused bool) {
 	switch a.Outcome {
 	case Won:
@@ -368,7 +394,14 @@ func (w *world) judgeClaim(t task, a Answer, excused bool) {
 		require(a.Owner != "" && a.Owner != string(t[:1]) && strings.Contains(t.names(), a.Name), "%s loses to no rival", t)
 		w.tell(a.Name, a.Owner)
 	case Sealed:
-		require(a.Name == w.sealed && (w.lost > 1 || len(w.winners(a.Name)) == 0), "%s is refused for no reason", t)
+		require((a.Name == w.sealed || w.shut[a.Name]) && (w.lost > 1 || len(w.winners(a.Name)) == 0 || w.mayBeCut(a.Name)), "%s is refused for no reason", t)
+		if len(w.winners(a.Name)) > 0 && w.lost == 0 {
+			w.tellCut(a.Name)
+		}
+	case CutShort:
+		require(slices.Contains(w.winners(a.Name), string(t[:1])), "%s is told of another claim's end", t)
+		w.tellCut(a.Name)
+		return
 	default:
 		require(w.lost > 1 || w.retired != "" && (excused || strings.Contains(t.names(), w.retired)), "%s is called %s for no reason", t, a.Outcome)
 		w.answers[t] = cmp.Or(w.answers[t], a)
@@ -390,11 +423,12 @@ func (w *world) judgeHolder(a Answer, n *node) {
 		w.tell(a.Name, a.Owner)
 	case Sealed:
 		w.tell(a.Name, "nobody")
+	case CutShort:
+		w.tellCut(a.Name)
 	case Free:
 		require(!n.sealed, "%s is called free, and was sealed", a.Name)
 		require(!n.held || w.lost > 1, "%s is called free, and had been won", a.Name)
 	default:
-		require(a.Name == w.retired || !n.told, "%s has lost a holder that was told", a.Name)
 		unheld := a.Name == w.sealed && len(w.winners(a.Name)) == 0 // it gets 410 either way: a known issue
 		require(a.Name == w.retired || w.retired != "" && (n.excused || unheld), "%s is called %s for no reason", a.Name, a.Outcome)
 	}

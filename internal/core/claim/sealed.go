@@ -5,24 +5,47 @@ import (
 	"strings"
 
 	"github.com/verdict-project/verdict/internal/core/chain"
+	"github.com/verdict-project/verdict/internal/core/seal"
 )
 
 // A seal can come between a name's intent and its holder. The claim may still win, and only its fate shows that, under another name.
 // So before anybody is told, the fate is copied to a slot that outlives that name: its proof. A proof has no owner, since it is
-// not erased with the names. The intent has that.
+// not erased with the names. The intent has that. If the proof's slot is sealed too, nobody is ever told of that holder.
 
-// writeProofs takes names whose intents have won.
+// Strands reports whether to retire a span could take the proofs of names that stay. Such an order must be refused.
+func Strands(span seal.Span) bool {
+	return span != seal.Prefix("") && span.Contains(holderSlot(proofName))
+}
+
+// needsProof reports whether only a slot under another name shows the name's win.
+func (n *name) needsProof() bool {
+	return n.sealed && n.proof != "" && !strings.HasPrefix(n.proof, holderSlot(n.name))
+}
+
+// writeProofs takes names whose intents have won, and leaves none of them held without the proof that it needs.
 func (ns names) writeProofs(s Slots) error {
 	var ops []chain.Op
+	needs := map[string]names{}
 	for _, n := range ns {
-		win := n.stands
-		win.Owner = ""
-		if op := (chain.Op{Slot: proofSlot(n.proof), Value: win.encode()}); n.sealed && !strings.HasPrefix(n.proof, holderSlot(n.name)) && !slices.Contains(ops, op) {
-			ops = append(ops, op)
+		if slot, win := proofSlot(n.proof), n.stands; n.needsProof() {
+			if win.Owner = ""; needs[slot] == nil {
+				ops = append(ops, chain.Op{Slot: slot, Value: win.encode()})
+			}
+			needs[slot] = append(needs[slot], n)
 		}
 	}
-	_, err := s.Do(ops...)
-	return err
+	found, err := s.Do(ops...)
+	if err != nil {
+		return err
+	}
+	for i, op := range ops {
+		for _, n := range needs[op.Slot] {
+			if found[i].State != chain.Decided {
+				n.stands, n.proof = record{Outcome: [...]Outcome{chain.Void: CutShort, chain.Gone: Retired}[found[i].State]}, ""
+			}
+		}
+	}
+	return nil
 }
 
 // withProofs returns found with a proof in place of each retired fate that has one. It changes slots to match.
@@ -44,8 +67,8 @@ func withProofs(s Slots, slots []string, found []chain.Slot) ([]chain.Slot, erro
 	return found, err
 }
 
-// MissingHolders returns the holders that a page of an export must add: those of sealed names whose wins only a slot outside the
-// prefix shows. The page has its slots in order, and follows the slot after. Each holder's key is the slot before which it belongs.
+// MissingHolders returns the holders that a page of an export must add: those of sealed names whose wins need a proof, since
+// the prefix has none. The page has its slots in order, and follows the slot after. Each holder's key is the slot before which it belongs.
 func MissingHolders(s Slots, prefix, after string, page []string) (map[string]chain.Op, error) {
 	var all names
 	first := map[*name]string{}
@@ -65,7 +88,7 @@ func MissingHolders(s Slots, prefix, after string, page []string) (map[string]ch
 			return nil, err
 		}
 		for _, n := range some {
-			if n.proof != "" && !strings.HasPrefix(n.proof, prefix) {
+			if n.needsProof() {
 				missing[first[n]] = chain.Op{Slot: holderSlot(n.name), Value: n.stands.encode()}
 			}
 		}
