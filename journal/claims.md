@@ -91,7 +91,7 @@ That first left a loss. The proofs were under `verdict-claims`, and a holder was
 The rule is now in the model's judge: **once anybody is told a name's holder, every later answer about that name has that holder, until the name itself is retired.** It took four changes:
 
 - **No proof, no holder.** If the proof's slot is sealed, the claim is *cut short*. The claimant and readers get `410` with those words, and rivals get *sealed*. That slot is decided or void for good, so all nodes agree. The scenarios `seal-all` and `seal-all-rival` check it.
-- **The proofs' name begins with U+10FFFF.** No ordinary prefix, bound or date covers it, and a node refuses any retirement that does, unless it is of everything. To refuse `retire v` would have broken an order of 0.3.0, and to refuse it only while proofs exist would race with the first proof.
+- **The proofs' name begins with U+10FFFF.** No ordinary prefix, bound or date covers it, and a node refuses any retirement that does, unless it is of everything. It also refuses `retire --slot` for one slot of a claim, which took a holder or a proof alone. To refuse `retire v` would have broken an order of 0.3.0, and to refuse it only while proofs exist would race with the first proof.
 - **A stored refusal hides no holder.** A rival that had once found a name "unknown" kept its `410` after a slow winner had written the holder. Its retry now loses to that holder. The scenario is `retire-rival`.
 - **An export of a prefix with both names adds the holder too.** It has no proofs, so the new cluster lost the win if the last name was retired before anybody asked.
 

@@ -68,7 +68,7 @@ func (a *api) carry(r *http.Request, query url.Values, retire bool) (any, error)
 	case err != nil:
 		err = retention.Mistaken(err)
 	case order.Retire && claim.Strands(order.Span.Span):
-		err = retention.Mistaken(errors.New("these names include the proofs by which sealed names keep their holders; only a retirement of the whole cluster may take those"))
+		err = retention.Mistaken(errors.New("this would take the holders of claimed names that stay; retire such a name as a prefix, and the proofs of claims only with the whole cluster"))
 	case order.Retire: // an order that deletes nothing may restore the marker of an earlier release
 		err = admin.CheckWhole(r.Context(), a.node, order.Span.Span)
 	default:

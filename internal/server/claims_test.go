@@ -160,8 +160,9 @@ func TestASealOfEverythingKeepsAHolderThatWasToldAndCutsShortOneThatWasNot(t *te
 		t.Errorf("the export must have the first holder alone: %s", lines)
 	}
 	const last = "%F4%8F%BF%BF"
-	for _, span := range []string{"prefix=" + last, "prefix=" + last + "verdict-claims", "prefix=&before=" + last + "z"} {
-		a.order("/v1/books/retire?"+span, "").has("the proofs by which")
+	for _, span := range []string{"prefix=" + last, "prefix=" + last + "verdict-claims", "prefix=&before=" + last + "z",
+		"name=" + last + "verdict-claims%1Fc" + strings.Repeat("0", 40), "name=day/1%1Fc00000000"} {
+		a.order("/v1/books/retire?"+span, "").has("names that stay")
 	}
 	a.finishOrder("retire", "v")
 	a.finishOrder("retire", "z")

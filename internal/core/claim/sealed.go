@@ -12,9 +12,10 @@ import (
 // So before anybody is told, the fate is copied to a slot that outlives that name: its proof. A proof has no owner, since it is
 // not erased with the names. The intent has that. If the proof's slot is sealed too, nobody is ever told of that holder.
 
-// Strands reports whether to retire a span could take the proofs of names that stay. Such an order must be refused.
+// Strands reports whether to retire a span could take the proofs of names that stay, or only some slots of a name. Such an order
+// must be refused.
 func Strands(span seal.Span) bool {
-	return span != seal.Prefix("") && span.Contains(holderSlot(proofName))
+	return strings.Contains(span.Prefix, chain.ClaimTag) || span != seal.Prefix("") && span.Contains(holderSlot(proofName))
 }
 
 // needsProof reports whether only a slot under another name shows the name's win.
