@@ -95,6 +95,8 @@ The rule is now in the model's judge: **once anybody is told a name's holder, ev
 - **A stored refusal hides no holder.** A rival that had once found a name "unknown" kept its `410` after a slow winner had written the holder. Its retry now loses to that holder. The scenario is `retire-rival`.
 - **An export of a prefix with both names adds the holder too.** It has no proofs, so the new cluster lost the win if the last name was retired before anybody asked.
 
+Three real nodes and 36 callers met a seal of `b/` and then one of everything. Of 1,124 wins none lost its holder, after the last names were retired or after a backup and a restore. Nineteen claims were cut short.
+
 The price is that a claim which is cut short holds neither all nor none: its other names may show it as their holder, as after a restore with gaps.
 A proof among the cluster's own slots would avoid that, since no seal reaches them. It was not built, because those slots are not clients' decisions, which are what exports and backups carry.
 
