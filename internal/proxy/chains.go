@@ -82,6 +82,8 @@ func pass(ctx context.Context, chain client.Chain, call stream.ChainCall) (answe
 		} else {
 			answer.Number, err = chain.AppendAfter(ctx, *call.Number, []byte(call.Value), client.WithKey(call.Key))
 		}
+	case stream.ChainTrim:
+		panic("callChain refuses a trim")
 	}
 	return answer, err
 }
