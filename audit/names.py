@@ -364,3 +364,56 @@ def rolling_upgrade() -> None:
     expect_closed()
     conclude(c, users, "data.backup")
     expect_closed()
+
+
+def claims_beside_seals() -> None:
+    """Claims take names under a/, b/ and z/. Each day b/ is sealed while they are in flight and nodes fail, and then z/, which has their outcomes, is retired."""
+    c, own = Cluster(groups=20, bad_disks=True), threading.local()
+
+    def ask(*request: str) -> Answer:
+        own.way = getattr(own, "way", None) or http1(lambda: address(random.choice(c.members)))
+        return own.way(*request)
+
+    def insist(*request: str) -> Answer:
+        answer = within(60, lambda: (answer := ask(*request))[0] and answer)
+        assert answer, f"a healthy cluster does not answer {request}"
+        return answer
+    for day, (end, count) in enumerate([(c.kill, 0), (c.kill, 2), (c.lose_power, 5), (c.lose_power, 3)]):
+        stop, numbers, names, first = threading.Event(), itertools.count(), {}, {}
+
+        def request(owner: str) -> tuple[str, ...]:
+            return "POST", "/v1/claims", json.dumps({"owner": owner, "names": names[owner]}), owner
+
+        def keep_claiming() -> None:
+            while not stop.wait(0.02):
+                n, owner = next(numbers), fresh()
+                names[owner] = [f"{part}/{day}/{n + random.randrange(4)}" for part in "abz"]
+                first[owner] = ask(*request(owner))
+        with concurrent.futures.ThreadPoolExecutor(24) as pool:
+            for i in c.members:
+                Path(f"data.{i}.disk").write_text(json.dumps({"Flush": 30_000_000}))
+            claimants = [pool.submit(keep_claiming) for _ in range(24)]
+            time.sleep(2)
+            seal = books.spawn("seal", "--yes", f"b/{day}/")
+            within(10, lambda: f"b/{day}/".encode() in c.administer(0, "/v1/books"), pause=0.001)
+            end(*(struck := random.sample(c.members, count)))
+            c.start(*struck)
+            seal.wait()
+            books.insist("seal", "--yes", f"b/{day}/")
+            stop.set()
+            for claimant in claimants:
+                claimant.result()
+            expect_ready(c)
+            last = dict(zip(names, pool.map(lambda owner: insist(*request(owner)), names)))
+            wins = [(name, owner) for owner in names if last[owner][0] == 201 for name in names[owner] if name[0] != "z"]
+            holder, asked = dict(wins), sorted({name for claimed in names.values() for name in claimed if name[0] != "z"})
+            exported = {line["slot"]: ledger.value_of(line) for line in map(json.loads, books.insist("export", "--prefix", f"b/{day}/").splitlines()) if "slot" in line}
+            say(day, collections.Counter((first[owner][0], last[owner][0]) for owner in names))
+            ledger.hold("beside a seal a claim's retry gets the same answer", ((first[owner][0] == last[owner][0], (names[owner], first[owner], last[owner])) for owner in names if first[owner][0]))
+            ledger.hold("beside a seal no name has two holders", ((holder[name] == owner, name) for name, owner in wins))
+            ledger.hold("an export of a sealed prefix has every holder", ((owner.encode() in exported.get(name + "\x1fc", b""), name) for name, owner in wins if name[0] == "b"))
+            for when in "after a seal", "after a claim's last name is retired":
+                told = zip(asked, pool.map(lambda name: insist("GET", "/v1/claims/" + name), asked))
+                ledger.hold(f"{when} winners hold their names, and the others are free or sealed",
+                            ((body.get("owner") == holder[name] if name in holder else status == (410 if name[0] == "b" else 404), (name, status, body)) for name, (status, body) in told))
+                books.insist("retire", "--yes", f"z/{day}/")

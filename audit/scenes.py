@@ -569,6 +569,7 @@ SCENES = {
     "backup-clocks": ("books", backup_beside_wrong_clocks),
     "names-faults.all": ("names", names.faults),
     "names-upgrade.all": ("names", names.rolling_upgrade),
+    "names-seals": ("names", names.claims_beside_seals),
     "spare-machine.all": ("identity", identity.spare_machine),
     "twins": ("identity", identity.twins),
     "recovery-under-load.all": ("identity", identity.recovery_under_load),
