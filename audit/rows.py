@@ -269,6 +269,7 @@ ROWS = {
     231: "TestAMoveUnderLoadDecidesNoPaymentTwice",
     232: "TestFiftyNodesRegroupAfterHeals",
     233: "TestAResumeThatTheHypervisorCounts, (a real hypervisor)",
+    234: "packages-placed:same value, packages-placed:majority up, TestCallsGoToTheNodesThatHold, TestAWrongPlacementCostsNoAnswer",
 }
 
 

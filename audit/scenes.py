@@ -286,9 +286,9 @@ def once():
     c.judge()
 
 
-def packages(balancer=None):
-    """The Python, Node and Java packages, and behind a balancer the Go client too, beside the load. The balancers know nodes 0 to 2."""
-    c, sdks = Cluster(), os.environ["VERDICT_SDKS"]
+def packages(balancer=None, nodes=5):
+    """The Python, Node and Java packages, and behind a balancer the Go client too, beside the load. The balancers know nodes 0 to 2. With over five nodes, the packages place their calls."""
+    c, sdks = Cluster(zones=("",) * nodes), os.environ["VERDICT_SDKS"]
     with c.balancer(balancer) if balancer else contextlib.nullcontext(c.endpoints) as front:
         caller = {**os.environ, "VERDICT_ENDPOINTS": front, "VERDICT_CREDENTIAL": "certs/client-web.token"}
         c.record(rate=1000, recorders=2)
@@ -578,6 +578,7 @@ SCENES = {
     "lasting-counter": ("identity", identity.lasting_counter),
     "another-cluster": ("identity", identity.another_cluster),
     "packages": ("clients", packages),
+    "packages-placed": ("clients", partial(packages, nodes=8)),
     "packages-nginx": ("clients", partial(packages, "nginx.conf")),
     "packages-haproxy": ("clients", partial(packages, "haproxy.cfg")),
     "packages-once": ("clients", once),
