@@ -77,3 +77,49 @@ A checker that is not in this repository drove 640 to 940 quiet callers in HTTP/
 Callers redialled often, beside others that sent half a frame, never read, or reset their connections. In three runs of 290,119 calls no answer was wrong or another's, and none took 7 s. With the deadlock of postponed slots put back, it saw the hang.
 Tokens and certificates that were revoked or had expired, and a withdrawn right, got no answer on their open connections. In floods of HTTP/2, no proposal that was refused before its body had been sent was found decided.
 With 300 descriptors for each node, connections were refused and 192 calls took over 7 s, but no answer was wrong. On the earlier commit, nodes built with the race detector reported nothing.
+
+## The last audit
+
+A model that wrote none of the product listed the promises of the rewritten manual, which added 23 rows to [the list](../audit/promises.md). It then played scenes of `audit/run`, with TLS, at three commits up to `61a60537`.
+**No answer was wrong, and no decision was lost.** One promise about the proxy was broken, and is mended. Some deadlines were missed.
+
+@TOTALS@
+
+| cores | commit | passed | did not pass |
+|---|---|---|---|
+| twelve, quiet | `fd29a6f8` | the three of `names`, `packages-once`, `doors`, `peak-kill`, `freeze-one-8s` | `two-rollbacks-long-pause`, `merges` |
+| the same | `a679e1d1` | `books-fleet`, `packages-placed`, `packages-haproxy`, `go-crowd` | |
+| the same | `61a60537` | the three of `names` (`names-seals` twice), `peak-kill`, `peak-cut-off`, `peak-wipe`, `restored-with-its-counter`, `packages-once`, `packages-placed`, `go-crowd`, `doors` | |
+| fifteen, crowded | `fd29a6f8` | `old-disk` and `rolled-back-machine` (on seven), `blackout`, `bad-blocks`, `books-crashes`, `recovery-under-load`, `haproxy-keyless` | `books-disks` |
+| the same | `a679e1d1` | `reboot-during-replace`, `upgrade`, `refills`, `moves` | |
+| the same | `61a60537` | `old-disk`, `rolled-back-machine`, `blackout`, `interrupted-changes`@MORE@ | `mistyped-data`, `fresh-seed` |
+
+### What did not pass
+
+- **The proxy passed on the trim of a chain,** if its credential was an administrator's. So any local caller could delete entries for good, against P76. `doors` now tries that, and failed at `a9c11b14`. The proxy now answers `403`.
+- `two-rollbacks-long-pause` had 60 late calls of 85,942. Those that its report prints took 2.6 s, at a node that had just woken from a freeze of 10 s. That is a known issue, and the audit of 0.3.0 saw it too.
+- In `merges` one poll of 176 found a node not ready. The scene had rotted its tables. Its log shows that it started, found the damage 1.6 s later, and was copying everything at that poll.
+  The judge counts a node as a voter from the moment that it says so, so we take this for a fault of the scene. The scene is unchanged.
+- On crowded cores `mistyped-data` had 193 late refusals beyond the recorder's stalls, of which those printed took just over 2 s. `books-disks` had one late call, beside a stall.
+- On crowded cores `fresh-seed`, with the seed @SEED@, missed 419,017 owed answers, 1,122 of them beyond the recorder's stalls. @QUIET@
+
+`packages-once` had twice missed over half of its owed answers on a crowded machine. On quiet cores it missed none, in both runs.
+
+### The new scenes
+
+`names-faults` and `names-upgrade` have callers race for claims, chains, terms, runs of `once` and the middleware's keys. Their judge found all 15 kinds of damage that we planted in a copy of a record.
+It first missed a second run of `once` whose predecessor was released only later, so it now compares those times.
+`names-seals` seals names while claims on them are in flight. At `a9c11b14`, before that loss was mended, it found 25 of 347 holders missing from an export, and gone after a retirement.
+
+The totals leave out those two runs at `a9c11b14`, a trial of `names-seals` that passed, and five scenes that ran at that commit under a load average of up to 250. Those five had no wrong answer.
+But four were late, one was unsure, and in one a node did not catch up in time. In the first `names-upgrade` the new judge also took the proxy's `400` "upgrade it", given while the nodes still ran 0.3.0, for a breach. It now allows that answer until the upgrade has ended.
+We stopped that first series, since it starved other work.
+
+The commands of the tutorial, and the examples for chains, leaders, claims, `once`, batches, listings and the feed, gave what the pages say.
+
+### What was not judged
+
+- About half of the scenes, among them the frozen majorities and the surges, and all the tests that the list names. So many rows say *unchecked*.
+- Trims under faults, encrypted backups, a restore in shares, Go's middleware, and the packages' own elections.
+- A restore of claims from a backup that lags. The new scenes let the backup catch up first.
+- Separate machines, real losses of power, and large stores.
