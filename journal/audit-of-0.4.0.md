@@ -1,7 +1,7 @@
 # The audit of 0.4.0
 
 This short audit was model-run. It asked whether proposals at the peak, with TLS and failing nodes, get a wrong answer, and whether the data of 0.3.0 (`b3510931`) opens whole.
-**No run had a wrong answer or a loss.** A node that wakes from a freeze at the peak answers late, as it does in 0.3.0.
+**No run had a wrong answer or a loss,** here or in [the last audit](#the-last-audit). A node that wakes from a freeze at the peak answers late, as it does in 0.3.0.
 
 The records were held to these promises. A slot has one value, which was proposed. One proposal wins, and its retry wins again. "Undecided" is never stale.
 A majority answers within 2 s, and a minority refuses. Feeds and exports leave nothing out. A chain has no gaps, a key gets one number, and a head is never stale.
@@ -83,16 +83,18 @@ With 300 descriptors for each node, connections were refused and 192 calls took 
 A model that wrote none of the product listed the promises of the rewritten manual, which added 23 rows to [the list](../audit/promises.md). It then played scenes of `audit/run`, with TLS, at three commits up to `61a60537`.
 **No answer was wrong, and no decision was lost.** One promise about the proxy was broken, and is mended. Some deadlines were missed.
 
-@TOTALS@
+39 of 46 runs passed. They checked 1,655,273 slots, and read decisions back 8,287,044 times. On quiet cores a majority owed 2,901,915 answers, and missed 0.
+On crowded cores it owed 1,149,870 and missed 419,025, of which 417,895 were beside a stall of the recorder.
+The new scenes checked 24,181 claimed names, 10,686 entries of chains, 7,168 answers about terms, 2,486 runs of `once` and 1,384 keys of the middleware, before and after a restore.
 
 | cores | commit | passed | did not pass |
 |---|---|---|---|
 | twelve, quiet | `fd29a6f8` | the three of `names`, `packages-once`, `doors`, `peak-kill`, `freeze-one-8s` | `two-rollbacks-long-pause`, `merges` |
 | the same | `a679e1d1` | `books-fleet`, `packages-placed`, `packages-haproxy`, `go-crowd` | |
-| the same | `61a60537` | the three of `names` (`names-seals` twice), `peak-kill`, `peak-cut-off`, `peak-wipe`, `restored-with-its-counter`, `packages-once`, `packages-placed`, `go-crowd`, `doors` | |
+| the same | `61a60537` | the three of `names` (`names-seals` twice), `peak-kill`, `peak-cut-off`, `peak-wipe`, `restored-with-its-counter`, `packages-once`, `packages-placed`, `go-crowd`, `doors` | `fresh-seed` |
 | fifteen, crowded | `fd29a6f8` | `old-disk` and `rolled-back-machine` (on seven), `blackout`, `bad-blocks`, `books-crashes`, `recovery-under-load`, `haproxy-keyless` | `books-disks` |
 | the same | `a679e1d1` | `reboot-during-replace`, `upgrade`, `refills`, `moves` | |
-| the same | `61a60537` | `old-disk`, `rolled-back-machine`, `blackout`, `interrupted-changes`@MORE@ | `mistyped-data`, `fresh-seed` |
+| the same | `61a60537` | `old-disk`, `rolled-back-machine`, `blackout`, `interrupted-changes`, `seats-come-and-go` | `mistyped-data`, `fresh-seed`, `books-crashes` |
 
 ### What did not pass
 
@@ -101,7 +103,8 @@ A model that wrote none of the product listed the promises of the rewritten manu
 - In `merges` one poll of 176 found a node not ready. The scene had rotted its tables. Its log shows that it started, found the damage 1.6 s later, and was copying everything at that poll.
   The judge counts a node as a voter from the moment that it says so, so we take this for a fault of the scene. The scene is unchanged.
 - On crowded cores `mistyped-data` had 193 late refusals beyond the recorder's stalls, of which those printed took just over 2 s. `books-disks` had one late call, beside a stall.
-- On crowded cores `fresh-seed`, with the seed @SEED@, missed 419,017 owed answers, 1,122 of them beyond the recorder's stalls. @QUIET@
+- On crowded cores `fresh-seed`, with the seed 445579, missed 419,017 owed answers, 1,122 of them beyond the recorder's stalls. To find the cause we played that seed once on quiet cores. It missed none there, but the recorder left 5,242 requests unsent, so that run is no pass either.
+- On crowded cores `books-crashes` missed 8 of 2,256 owed answers at the last commit. We did not trace that, and had no time to play it on quiet cores.
 
 `packages-once` had twice missed over half of its owed answers on a crowded machine. On quiet cores it missed none, in both runs.
 
