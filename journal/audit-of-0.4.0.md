@@ -122,7 +122,7 @@ The commands of the tutorial, and the examples for chains, leaders, claims, `onc
 
 ### What was not judged
 
-- About half of the scenes, among them the frozen majorities and the surges, and all the tests that the list names. So many rows say *unchecked*.
+- 56 of the 88 scenes, among them the frozen majorities and the surges, and all the tests that the list names. So many rows say *unchecked*.
 - Trims under faults, encrypted backups, a restore in shares, Go's middleware, and the packages' own elections.
 - A restore of claims from a backup that lags. The new scenes let the backup catch up first.
 - Separate machines, real losses of power, and large stores.
