@@ -100,3 +100,15 @@ A build of disk format 4, from before the data path was rebuilt, and 0.2.0 ran i
 
 The dead node and the 2,000 connections ran on a second machine. Release 0.2.0 missed no request. Its lowest rates are all of one round, in which other tenants took processor time from the machine.
 Runs this short count their first second, which is the slowest, and only the smaller merges of tables.
+
+## Once more, on a machine that lost time
+
+This was `61a60537` in turn with 0.3.0 and the peers, with `--warm 1s --length 3s`. The host stole much time in the first turn, some in the second, and little in the third. An empty cell is a rate that 0.3.0 did not reach.
+
+| three turns | Verdict | 0.3.0 | PostgreSQL, five shards | one primary | Valkey, five shards |
+|---|---|---|---|---|---|
+| peak, thousands a second | 46; 119; 168 | 28; 63; 84 | 38; 88; 109 | 36; 60; 74 | 23; 77; 104 |
+| p99 at 3,000 a second, ms | 55; 6.2; 2.8 | 88; 6.1; 4.3 | 60; 15; 5.2 | 44; 6.4; 3.3 | 53; 42; 34 |
+| p99 at 30,000 | 71; 19; 6.8 | ; 24; 16 | 21; 14; 8.5 | 26; 11; 6.5 | ; 46; 44 |
+
+The rate is 1.2, 1.4 and 1.5 times PostgreSQL's. **The p99 at 30,000 was not half of PostgreSQL's here, but equal at best,** unlike in [the runs with a longer warm-up](waits-that-a-node-adds.md) on another machine.

@@ -44,8 +44,18 @@ The judge still calls the runs inconclusive, since 2,838 of 2.7 million requests
 
 ## Fifty machines
 
-The build was `78f07e52`. [The manual](../docs/performance.md#on-fifty-machines) has the figures. A decision took about 480 µs of the nodes' processors at the target's rate, and 80 to 120 flat out: at 2,000 decisions
+The build was `78f07e52`. [A later run](where-the-time-goes.md) has today's figures. A decision took about 480 µs of the nodes' processors at the target's rate, and 80 to 120 flat out: at 2,000 decisions
 a second for each node, nearly all of it is packets, flushes and wake-ups. With 32 clients the senders' p99s ranged from 18.6 to 73 ms, so the median's 19.5 has no margin.
+
+| 100,000 decisions a second | connections | a proposal's p50, ms | p99 | p99.9 |
+|---|--:|---|---|---|
+| 32 Go clients, under 2 million slots stored | 1,600 | 7.8 | 19.5 | 28 |
+| the same, with 55 million | 1,600 | 8.4 | 31 | 71 |
+| 4,000 Go clients; three runs, with 2, 59 and 63 million | 200,000 | 10 to 11 | **447, 41 and 50** | 812, 90 and 94 |
+| HTTP/2 to any node, with 5 million | 200,000 | 31 | 127 | 330 |
+| 32 Go clients, for 5 s after two nodes of a group freeze | 1,600 | | 36 | |
+| 32 Go clients, for 5 s after a zone of 17 nodes is killed | 1,600 | | 40 | |
+| while a zone is silently cut off, by the second; three calls of 10 million timed out | | | 100 to 1,500 | |
 
 - **We have not traced the silent zone.** Killed nodes cost little, but while the same number were cut off, the machines' cores were full (99% at the median, tunnels included). Packets for the cut zone may be what filled them.
 - With 4,000 clients, the first run had five seconds at a p99 of 400 to 840 ms, with no fault. We suspected hedges, and tried hedging later after a hedge that had been in vain (the commit "Try hedging later after a hedge that was in vain").
