@@ -35,7 +35,7 @@ func (g *Group) ReadPage(after replica.Cursor, summary replica.Summary, probe bo
 }
 
 func (g *Group) beginPage(after replica.Cursor, summary replica.Summary, pause func()) *page {
-	p := &page{group: g, at: g.store.honour(after), pause: pause}
+	p := &page{group: g, at: g.store.honour(after), pause: pause, room: g.store.limits.pageEntries}
 	p.began = p.at
 	p.theirs, summary = splitRange(summary)
 	if p.compare(sums.DecodeSummary(summary)); p.compared && len(p.lacks.Ours) == 0 {
@@ -123,6 +123,7 @@ type page struct {
 	began, at cursor.Cursor
 	entries   []replica.Entry
 	bytes     int
+	room      int // how many entries it may have
 }
 
 func (p *page) done() bool { return p.at.Point == p.head && !p.at.Scanning }
@@ -133,8 +134,7 @@ func (p *page) level() bool {
 }
 
 func (p *page) full() bool {
-	limits := &p.group.store.limits
-	return len(p.entries) >= limits.pageEntries || p.bytes >= limits.pageBytes
+	return len(p.entries) >= p.room || p.bytes >= p.group.store.limits.pageBytes
 }
 
 func (p *page) add(slot string, record paxos.Record) {
@@ -146,13 +146,18 @@ func (p *page) add(slot string, record paxos.Record) {
 }
 
 // askForWider chooses the width of the sketch that the caller should send next. It reports whether to send no
-// records until then, because a wider sketch will probably show exactly which are missing.
+// records until then, because a wider sketch will probably show exactly which are missing. If many are
+// known to be missing, it makes room for them all in this page.
 func (p *page) askForWider() bool {
 	have := &p.have
 	gap := max(have.Count, p.count) - min(have.Count, p.count)
 	switch {
 	case p.wanted:
 		p.at.Width = iblt.WidthFor(len(p.lacks.Ours) + len(p.lacks.Theirs))
+		if p.at.Width == iblt.Full {
+			// Each further page would cost the widest sketch, which a slow link may carry no faster than the group writes.
+			p.room = max(p.room, len(p.lacks.Ours))
+		}
 	case gap > uint64(iblt.Full.Capacity()+p.group.store.limits.pageEntries):
 		p.at.Width = iblt.Narrow // no sketch can decode so large a difference, so ask for the cheapest
 	case gap > uint64(iblt.Full.Capacity()):
@@ -170,7 +175,7 @@ func (p *page) fill() error {
 			return err
 		}
 	}
-	limit := 2 * p.group.store.limits.pageEntries
+	limit := 2 * p.room
 	if p.at.Scanning {
 		limit = 1
 	}

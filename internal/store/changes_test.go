@@ -116,6 +116,24 @@ func TestACopyThatTakesLongerThanTheLogLastsEnds(t *testing.T) {
 	n.expectDecided(0, held)
 }
 
+// The widest sketches are as large as a page, so on a slow link each further pull lets the group write as much again.
+func TestAllThatTheWidestSketchShowsComesInOnePage(t *testing.T) {
+	source, n := newNode(t), newNode(t)
+	source.decide(0, 10)
+	cursor, _ := n.pull(source, "")
+	source.decide(10, 310)
+	source.decide(1000, 10_000) // so that the log is not searched as far back as those
+	n.decide(1000, 10_000)
+	page := n.pullPage(source, cursor, false)
+	if len(page.Entries) == 0 { // it asks for the widest sketch
+		page = n.pullPage(source, page.Next, false)
+	}
+	if len(page.Entries) != 300 {
+		t.Fatalf("the page has %d of the 300 records that were missed", len(page.Entries))
+	}
+	n.expectDecided(0, 310)
+}
+
 func TestACopyThatStandsStillDoesNotKeepTheLogForEver(t *testing.T) {
 	source, n := newNode(t), newNode(t)
 	source.Shrink()
