@@ -2,6 +2,7 @@
 
 One short entry for each: how it showed, its cause, the fix, its test, and what the fix cost.
 
+- [A wide sketch bought a small page](a-wide-sketch-bought-a-small-page.md)
 - [Each page of a scan read the ended change logs again](each-page-read-the-ended-logs-again.md)
 - [A pause of three seconds changed an answer](a-pause-changed-an-answer.md)
 - [Full links collapsed the cluster](full-links-collapsed.md)
