@@ -535,3 +535,7 @@ With outlooks on, one new test demands that single run, and another that no stat
 
 `TestAChainIsAppendedToReadFollowedAndTrimmed` expected the proxy to carry out a trim if its credential was an administrator's. The manual has always promised that the proxy passes on no administrator's route, whatever its credential.
 The test now demands a refusal there, and goes on with a trim by the Go client. All its other steps are unchanged, and `doors` demands the same refusal. This change has had no second reader.
+
+## A trim at the proxy, again
+
+`TestARequestForAChainIsRefusedUnlessItsMeaningIsClear` expected a node's `409` for a trim at the proxy too. The proxy now refuses every trim, so the test demands `403` there, and `409` at a node as before. This has had no second reader.

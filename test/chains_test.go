@@ -193,10 +193,14 @@ func TestARequestForAChainIsRefusedUnlessItsMeaningIsClear(t *testing.T) {
 	for i, address := range []string{c.Nodes[0].Addr, proxy.Addr, c.Nodes[1].Addr, proxy.Addr} {
 		web := &http.Client{Transport: &http.Transport{Protocols: []*http.Protocols{nil, &http2}[i/2]}}
 		defer web.CloseIdleConnections()
+		trimBeyondHead := `409 .beyond-head`
+		if address == proxy.Addr { // which passes no trim on
+			trimBeyondHead = `403 .forbidden`
+		}
 		for _, step := range []struct{ request, header, body, want string }{
 			{"GET chains/C", "", "", `404 .undecided`},
 			{"GET chains/C?from=1&wait=10ms", "", "", `200 {"entries":[]}`},
-			{"DELETE chains/C?before=1", "", "", `409 .beyond-head`},
+			{"DELETE chains/C?before=1", "", "", trimBeyondHead},
 			{"POST chains/C?after=0", "Idempotency-Key: k", "a", `201 {"number":1}`},
 			{"POST chains/C?after=0", "Idempotency-Key: k", "a", `201 {"number":1}`},
 			{"POST chains/C", "Idempotency-Key: k", "b", `422 .key-reused`},
