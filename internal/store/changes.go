@@ -35,9 +35,10 @@ func (g *Group) ReadPage(after replica.Cursor, summary replica.Summary, probe bo
 }
 
 func (g *Group) beginPage(after replica.Cursor, summary replica.Summary, pause func()) *page {
-	p := &page{group: g, at: g.store.honour(after), pause: pause, room: g.store.limits.pageEntries}
+	p := &page{group: g, at: g.store.honour(after), pause: pause, room: g.store.limits.pageEntries, roomBytes: g.store.limits.pageBytes}
 	p.began = p.at
 	p.theirs, summary = splitRange(summary)
+	p.summaryBytes = len(summary)
 	if p.compare(sums.DecodeSummary(summary)); p.compared && len(p.lacks.Ours) == 0 {
 		p.reach()
 	}
@@ -123,7 +124,8 @@ type page struct {
 	began, at cursor.Cursor
 	entries   []replica.Entry
 	bytes     int
-	room      int // how many entries it may have
+	// room and roomBytes are how much it may hold, and summaryBytes what the caller has sent for it.
+	room, roomBytes, summaryBytes int
 }
 
 func (p *page) done() bool { return p.at.Point == p.head && !p.at.Scanning }
@@ -134,7 +136,7 @@ func (p *page) level() bool {
 }
 
 func (p *page) full() bool {
-	return len(p.entries) >= p.room || p.bytes >= p.group.store.limits.pageBytes
+	return len(p.entries) >= p.room || p.bytes >= p.roomBytes
 }
 
 func (p *page) add(slot string, record paxos.Record) {
@@ -156,7 +158,7 @@ func (p *page) askForWider() bool {
 		p.at.Width = iblt.WidthFor(len(p.lacks.Ours) + len(p.lacks.Theirs))
 		if p.at.Width == iblt.Full {
 			// Each further page would cost the widest sketch, which a slow link may carry no faster than the group writes.
-			p.room = max(p.room, len(p.lacks.Ours))
+			p.room, p.roomBytes = max(p.room, len(p.lacks.Ours)), max(p.roomBytes, p.summaryBytes)
 		}
 	case gap > uint64(iblt.Full.Capacity()+p.group.store.limits.pageEntries):
 		p.at.Width = iblt.Narrow // no sketch can decode so large a difference, so ask for the cheapest

@@ -7,7 +7,8 @@
 **Cause.** From 97 missing records on, the source asks for the widest sketches, about 25 KB with each pull. They showed exactly what was missing. But the source sends all of that at once only if the end of its log names every record, and otherwise it sent an ordinary page.
 So a pull took a quarter of a second, and moved on by two changes. The group wrote just as fast. With the shipped pages of 256 records, the same waste was a further pull or so.
 
-**Fix.** A page that asks for the widest sketch again has room for as many records as are missing, within the usual bytes, and reads twice as many changes. Seed 2797 now passes.
+**Fix.** A page that asks for the widest sketch again has room for as many records as are missing, and for at least the bytes of the sketches, and reads twice as many changes.
+Our first try kept the usual bytes, and seed 1523, with pages of 128 bytes, then failed in the same way. The shipped pages have more bytes than any sketch.
 
 Joined pages would not have helped, since the seed draws one for their number. Narrower sketches are left as they were: they cost less, and the simulator's small pages should stay small.
 
