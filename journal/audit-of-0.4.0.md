@@ -126,3 +126,8 @@ The commands of the tutorial, and the examples for chains, leaders, claims, `onc
 - Trims under faults, encrypted backups, a restore in shares, Go's middleware, and the packages' own elections.
 - A restore of claims from a backup that lags. The new scenes let the backup catch up first.
 - Separate machines, real losses of power, and large stores.
+
+## After the last fix
+
+Four scenes were replayed on `ee14ee00`, beside other work. In `names-faults` one backup of 23 exited 1, saying that another was writing, though its predecessor had just been killed. The next went on, and the backup was whole.
+That is now a known issue.
