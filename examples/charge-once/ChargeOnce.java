@@ -7,7 +7,7 @@ import java.util.UUID;
 /**
  * Charges for an order once, however often it is asked to, and gives every retry the same receipt.
  *
- * <pre>java -cp sdk/java/target/verdict-client-0.4.0.jar examples/charge-once/ChargeOnce.java 1042 9.99</pre>
+ * <pre>java -cp sdk/java/target/verdict-client-0.5.0.jar examples/charge-once/ChargeOnce.java 1042 9.99</pre>
  */
 public class ChargeOnce {
   public static void main(String[] args) {

@@ -26,7 +26,7 @@ import (
 // unchecked returns a map's file as release 0.1.0 printed it, with some replacements.
 func (c *cluster) unchecked(m *topology.Map, oldNew ...string) *topology.Map {
 	c.t.Helper()
-	file := strings.NewReplacer(m.ChecksumLine()+"\n", "", "format: 5", "format: 1").Replace(string(m.Marshal()))
+	file := strings.NewReplacer(m.ChecksumLine()+"\n", "", "format: 6", "format: 1").Replace(string(m.Marshal()))
 	edited, err := topology.Parse([]byte(strings.NewReplacer(oldNew...).Replace(file)))
 	if err != nil {
 		c.t.Fatal(err)

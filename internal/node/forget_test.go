@@ -252,7 +252,7 @@ func TestANodeRefusesAClusterFileWhosePlacementWasEdited(t *testing.T) {
 	for edit, text := range map[string]string{
 		"more groups": string(regrouped.Marshal()),
 		"other seats": strings.NewReplacer(`["n0"`, `["n1"`, `, "n1"`, `, "n0"`, `["n1"`, `["n0"`, `, "n0"`, `, "n1"`).Replace(file),
-		"more groups, under the old fingerprint": strings.NewReplacer("format: 5", "format: 1", "version: 0\n", // format 1 needs no checksum
+		"more groups, under the old fingerprint": strings.NewReplacer("format: 6", "format: 1", "version: 0\n", // format 1 needs no checksum
 			fmt.Sprintf("version: 1\nfingerprint: \"%016x\"\n", c.layout.Fingerprint())).Replace(string(regrouped.Marshal())),
 	} {
 		edited, err := topology.ParseForRouting([]byte(text)) // past the checksum

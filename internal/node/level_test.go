@@ -18,7 +18,7 @@ import (
 func halfUpgraded(t *testing.T) *cluster {
 	c := newCluster(t, 3, 2)
 	var err error
-	if c.layout, err = topology.Parse([]byte(strings.NewReplacer("format: 5", "format: 3", c.layout.ChecksumLine(), "").Replace(string(c.layout.Marshal())))); err != nil {
+	if c.layout, err = topology.Parse([]byte(strings.NewReplacer("format: 6", "format: 3", c.layout.ChecksumLine(), "").Replace(string(c.layout.Marshal())))); err != nil {
 		t.Fatal(err)
 	}
 	c.start(c.all()...)
@@ -64,7 +64,7 @@ func TestAStoredRuleWaitsForEveryMemberAndThenSparesAMonthAndAnID(t *testing.T) 
 
 func TestAnEditedFoundingFileOfTheLastReleaseIsRefusedOnAnEmptyDisk(t *testing.T) {
 	c := newCluster(t, 5, 2)
-	old := strings.NewReplacer("format: 5", "format: 3", c.layout.ChecksumLine(), "").Replace(string(c.layout.Marshal()))
+	old := strings.NewReplacer("format: 6", "format: 3", c.layout.ChecksumLine(), "").Replace(string(c.layout.Marshal()))
 	parse := func(file string) *topology.Map {
 		layout, err := topology.Parse([]byte(file))
 		if err != nil {

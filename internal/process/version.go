@@ -6,7 +6,7 @@ import (
 )
 
 // number is that of the latest entry in CHANGELOG.md. It is here, and not in a tag, so that every build knows it.
-const number = "0.4.0"
+const number = "0.5.0"
 
 // commit is set by the linker where a build has no repository to look at.
 var commit string
@@ -14,7 +14,7 @@ var commit string
 // pseudoVersion matches the commit in the version that "go install" gives to one without a tag.
 var pseudoVersion = regexp.MustCompile(`\d{14}-([0-9a-f]{12})`)
 
-// Version returns the release and, if the build knows it, the commit, as in 0.4.0+9d2984a0c1b2.
+// Version returns the release and, if the build knows it, the commit, as in 0.5.0+9d2984a0c1b2.
 func Version() string {
 	info, ok := debug.ReadBuildInfo()
 	if commit != "" {

@@ -15,7 +15,7 @@ func TestNothingOfAChainIsProposedWhileANodeMaySendItToAnotherGroup(t *testing.T
 	t.Parallel()
 	a := layOut(t)[0]
 	layout := a.cfg.Node.Map
-	founding, err := topology.Parse([]byte(strings.NewReplacer("format: 5", "format: 3", layout.ChecksumLine(), "").Replace(string(layout.Marshal()))))
+	founding, err := topology.Parse([]byte(strings.NewReplacer("format: 6", "format: 3", layout.ChecksumLine(), "").Replace(string(layout.Marshal()))))
 	must(t, err)
 	a.cfg.Node.Map = founding
 	old := *founding

@@ -177,7 +177,7 @@ func TestNoDoubtedDecisionIsProposedWhileANodeMayBeUnableToReadIt(t *testing.T) 
 	t.Parallel()
 	a := layOut(t)[0]
 	layout := a.cfg.Node.Map
-	old, err := topology.Parse([]byte(strings.NewReplacer("format: 5", "format: 3", layout.ChecksumLine(), "").Replace(string(layout.Marshal()))))
+	old, err := topology.Parse([]byte(strings.NewReplacer("format: 6", "format: 3", layout.ChecksumLine(), "").Replace(string(layout.Marshal()))))
 	must(t, err)
 	a.cfg.Node.Map = old
 	s, err := store.Open(store.Options{Dir: a.cfg.Node.Dir, CounterDir: a.cfg.Node.CounterDir, Logger: a.cfg.Node.Logger, Cluster: old.Cluster, Node: 1, NodeName: "a"})

@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.github.verdict-project</groupId>
   <artifactId>verdict-client</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <description>Client for Verdict, a replicated service of named write-once slots</description>
   <licenses>
     <license><name>Apache-2.0</name></license>

@@ -66,7 +66,7 @@ func TestAFileOfFormat1IsRaisedAndCheckedByItsCommentIfItHasOne(t *testing.T) {
 
 func TestOnlyAClientReadsALaterLevelAndNoMapLowersIt(t *testing.T) {
 	m := later(t)
-	file := []byte(strings.NewReplacer("format: 5", "format: 6\nsealed: [a/]", "{id: 2,", "{id: 2, spare: true,").Replace(string(m.Marshal())))
+	file := []byte(strings.NewReplacer("format: 6", "format: 7\nsealed: [a/]", "{id: 2,", "{id: 2, spare: true,").Replace(string(m.Marshal())))
 	if _, err := m.ParseVersion(file); err == nil || !strings.Contains(err.Error(), "upgrade verdict") {
 		t.Errorf("a node gets %v", err)
 	}

@@ -56,8 +56,8 @@ func TestFingerprintCoversSeatsButNotAddresses(t *testing.T) {
 func TestBadFilesAreExplained(t *testing.T) {
 	m := found(t, 2, 5)
 	for _, c := range [][3]string{
-		{"format: 5", "format: 6\nnew: field", "upgrade verdict"},
-		{"format: 5", "", "lacks the line"},
+		{"format: 6", "format: 7\nnew: field", "upgrade verdict"},
+		{"format: 6", "", "lacks the line"},
 		{"groups: 2", "gruops: 2", "gruops"},
 		{"groups: 2", "groups: 3", "cut short"},
 		{`cluster: "`, `cluster: "x`, "32 hex digits"},

@@ -15,7 +15,9 @@ import (
 
 const (
 	// Level is the highest that this release understands, and that of a new cluster.
-	Level = 5
+	Level = 6
+	// RecordsLevel brought the kinds of record for once and elections that release 0.4.0 would misread.
+	RecordsLevel = 6
 	// StandInLevel brought the turns by which a group passes over a seat, in headers, pages and ballots.
 	StandInLevel = 5
 	// ChainLevel brought the slots of chains, which an earlier node would send to other groups, and leave out of exports.
