@@ -35,3 +35,23 @@ func TestReplicasThatWereCutOffForAMomentStillAnswer(t *testing.T) {
 		}
 	})
 }
+
+// Node 0 has just returned, so it has stepped aside when nodes 3 and 4 are cut off.
+func TestCallsLeaveNodesThatAreCutOffWhileAnotherIsAside(t *testing.T) {
+	onLongWires(t, 5, 4, 20*time.Millisecond, func(t *testing.T, w *wired) {
+		w.settle(w.all())
+		w.stop(0)
+		w.offer(2000, time.Second, []int{1, 2}, values(1<<10))()
+		w.start(0)
+		for began := time.Now(); !w.members[1].Replicas().IsAside(w.layout.Nodes[0].ID); time.Sleep(time.Millisecond) {
+			if time.Since(began) > 3*time.Second {
+				t.Fatal("it never stepped aside")
+			}
+		}
+		w.silence([]int{3, 4}, w.all(), 3*time.Second)
+		w.silence(w.all(), []int{3, 4}, 3*time.Second)
+		if got := w.offer(200, time.Second/2, []int{1}, values(8))(); got.answered != 100 || got.slow > 0 {
+			t.Error(got)
+		}
+	})
+}

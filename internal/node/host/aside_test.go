@@ -97,3 +97,15 @@ func TestANodeThatPausesIsSparedOnlyByThoseThatPauseLess(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeIsNotSparedByOthersThatHaveFallenSilent(t *testing.T) {
+	g := loneReplica(t, pebblefs.NewMem())
+	links := g.fakeLinks()
+	links.up, links.suspects = func(uint32) bool { return true }, func(id uint32) bool { return id == 2 }
+	if !g.host.canBeSpared(health{condition: strained}) {
+		t.Error("a hiccup of another node has called it back")
+	}
+	if links.silent = true; g.host.canBeSpared(health{condition: strained}) {
+		t.Error("it can be spared until the silent node's link is down")
+	}
+}
