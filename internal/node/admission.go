@@ -56,11 +56,11 @@ type admission struct {
 	period     time.Duration // for which the timer is set, or 0 if it is not and its function does not run
 }
 
-// scale returns how many times the smallest node's places this one has.
-func scale() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), 4) }
+// Scale returns how many times the smallest node's places this one has.
+func Scale() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), 4) }
 
 func (a *admission) init(self uint32, tick func()) {
-	a.self, a.scale = self, scale()
+	a.self, a.scale = self, Scale()
 	a.places = make([]place, 2*maxCalls*a.scale)
 	a.sets.Store(new(sets))
 	a.timer = time.AfterFunc(time.Hour, tick)

@@ -11,7 +11,7 @@ import (
 )
 
 // MaxCalls is how many calls a node works on at once.
-var MaxCalls = maxCalls * scale()
+var MaxCalls = maxCalls * Scale()
 
 // Waiting returns how many reads wait.
 func (n *Node) Waiting() int {

@@ -49,9 +49,9 @@ type awaiting struct {
 	// A read that waits has reserved so many bytes.
 	memory   *edge.Reservation
 	reserved int
-	// work, unless nil, is done in place of asking for the request's slot.
-	work  func() node.Result
-	ahead bool // see [GoesAhead]
+	// working, unless nil, is done in place of asking for the request's slot.
+	working *working
+	ahead   bool // see [GoesAhead]
 	// A call that is on its caller's goroutine gets no other. If Submit sets due, the caller must call resume.
 	onCaller, due bool
 	hold          time.Duration
@@ -81,12 +81,12 @@ func (b *gateBurst) Submit(c *gateCall) {
 	var hold time.Duration
 	if !c.charged {
 		if c.began = now; c.awaiting != nil && c.awaiting.ahead {
-			hold, c.problem = c.who.tenant.ReserveAhead(c.who.id, tenant.CostOf(c.req))
+			hold, c.problem = c.who.tenant.ReserveAhead(c.who.id, c.cost())
 		} else {
-			hold, c.problem = c.who.tenant.Reserve(c.who.id, tenant.CostOf(c.req))
+			hold, c.problem = c.who.tenant.Reserve(c.who.id, c.cost())
 		}
 	}
-	c.problem = cmp.Or(g.checkCall(c.who, c.req), c.problem)
+	c.problem = cmp.Or(c.check(c.who), c.problem)
 	l := c.awaiting
 	if l != nil && l.onCaller && c.problem == tenant.ErrRateLimited && l.conn.CarriesOneRequest() {
 		// In HTTP/1.1 a later refusal slows its caller as a pause does in HTTP/2. A pause would fall on the next request,
@@ -94,7 +94,7 @@ func (b *gateBurst) Submit(c *gateCall) {
 		hold = max(hold, c.who.tenant.RefusalDelay())
 	}
 	switch {
-	case hold == 0 && (c.problem != nil || c.req.Wait == 0 && (l == nil || l.work == nil) && !c.needsGapFillers()):
+	case hold == 0 && (c.problem != nil || c.req.Wait == 0 && c.working() == nil && !c.needsGapFillers()):
 		b.pass(c)
 	case l == nil:
 		time.AfterFunc(hold, c.resume)
@@ -117,7 +117,22 @@ func (b *gateBurst) pass(c *gateCall) {
 	}
 }
 
-func (c *gateCall) isWait() bool { return c.req.Wait > 0 && c.awaiting.work == nil }
+// working returns nil for a call that asks for one slot.
+func (c *gateCall) working() *working {
+	if c.awaiting == nil {
+		return nil
+	}
+	return c.awaiting.working
+}
+
+func (c *gateCall) cost() int {
+	if w := c.working(); w != nil {
+		return w.cost()
+	}
+	return tenant.CostOf(c.req)
+}
+
+func (c *gateCall) isWait() bool { return c.req.Wait > 0 && c.working() == nil }
 
 // resume goes on with a call that has outlasted its burst. It needs a goroutine.
 func (c *gateCall) resume() {
@@ -129,22 +144,21 @@ func (c *gateCall) resume() {
 	if c.needsGapFillers() {
 		c.awaitGapFillers()
 	}
-	if c.checkAgain(); !waits && (l == nil || l.work == nil) {
+	result := node.Result{Outcome: node.Unavailable}
+	switch {
+	case c.working() != nil:
+		result = c.work()
+	case waits:
+		if c.checkAgain(); c.problem == nil && l.ctx.Err() == nil {
+			result = g.awaitDecision(l.ctx, l.conn, *c.req, func() bool { return g.checkNow(c.who.from, reading, c.req.Slot) == nil })
+		}
+		l.memory.EndWait(l.reserved)
+	default:
+		c.checkAgain()
 		b := g.beginBurst()
 		b.pass(c)
 		b.End()
 		return
-	}
-	result := node.Result{Outcome: node.Unavailable}
-	switch {
-	case c.problem != nil || l.ctx.Err() != nil:
-	case waits:
-		result = g.awaitDecision(l.ctx, l.conn, c.who.from, *c.req)
-	default:
-		result = l.work()
-	}
-	if waits {
-		l.memory.EndWait(l.reserved)
 	}
 	if c.req.Wait > 0 {
 		c.checkAgain()
@@ -183,6 +197,9 @@ func (c *gateCall) conclude(result node.Result) (node.Result, *problem.Problem) 
 	took := time.Since(c.began)
 	c.gate.metrics.of(c.req).observe(result.Outcome, took)
 	c.who.tenant.Observe(*c.req, result.Outcome, took)
+	if p := &c.req.Proposal; result.Outcome == node.Won && c.working() == nil {
+		c.who.tenant.CountStored(len(c.req.Slot) + len(p.Owner) + len(":") + len(p.Key) + len(p.Value))
+	}
 	if c.gate.slow.IsSlow(c.req, took) {
 		c.gate.slow.Record(c.req, took, result.Outcome.String(), c.to.trace())
 	}

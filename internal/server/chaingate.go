@@ -18,10 +18,6 @@ import (
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
-// The gate checks, charges and counts an append as a proposal for the chain's name, and any other call but a trim as a read.
-
-var trimming = &action{"trim", "chain", isAdmin, true}
-
 var (
 	errEmptyChain = problem.Undecided.Because("the chain is empty; an append in flight may still be carried out")
 	errNotHead    = problem.NotHead.Because("another entry follows that one; nothing was appended, and no retry of this append ever will be")
@@ -34,48 +30,35 @@ var (
 // chainCall is a call while the gate serves it.
 type chainCall struct {
 	stream.ChainCall
-	gate    *gate
-	req     node.Request
-	answer  stream.ChainAnswer
-	problem *problem.Problem // in place of the usual one for the outcome
+	gate   *gate
+	answer stream.ChainAnswer
 }
 
 // callChain is the node's [ChainBackend].
 func (g *gate) callChain(ctx context.Context, call stream.ChainCall) (stream.ChainAnswer, *problem.Problem) {
-	c := &chainCall{ChainCall: call, gate: g, req: requestOf(call)}
-	if err := g.node.Map().Needs(topology.ChainLevel); err != nil {
-		return c.answer, problem.Unavailable.Because("there are no chains yet: %v", err)
+	c := &chainCall{ChainCall: call, gate: g}
+	d, work := declared{kind: "chains", level: topology.ChainLevel, right: reading, names: []string{c.Chain}, wait: c.Wait}, c.follow
+	if c.Op == stream.ChainAppend {
+		d.right, d.proposes, d.secret, d.value, work = proposing, true, c.Key, c.Value, c.append
 	} else if c.Op == stream.ChainTrim {
-		p := c.trim(ctx)
-		return c.answer, p
+		d.right, work = trimming, c.trim
 	}
-	result, p := g.do(ctx, &c.req, func() node.Result {
-		if c.Op == stream.ChainAppend {
-			return c.append(ctx)
-		}
-		return c.follow(ctx)
+	return carry(ctx, g, d, func() (stream.ChainAnswer, ending) {
+		end := work(ctx)
+		return c.answer, end
 	})
-	if result.Outcome != 0 { // or else the caller has no right to hear of it
-		p = cmp.Or(c.problem, p)
-	}
-	return c.answer, p
 }
 
-func (c *chainCall) end(outcome node.Outcome, p *problem.Problem) node.Result {
-	c.problem = p
-	return node.Result{Outcome: outcome}
-}
-
-func (c *chainCall) fail(err error) node.Result {
+func (c *chainCall) fail(err error) ending {
 	switch {
 	case errors.Is(err, chain.ErrDamaged):
-		return c.end(node.Conflict, problem.Conflict.Because("%v", err))
+		return endAs(node.Conflict, problem.Conflict.Because("%v", err))
 	case errors.Is(err, chain.ErrRetired):
-		return c.end(node.Retired, problem.Retired.Because("%v", err))
+		return endAs(node.Retired, problem.Retired.Because("%v", err))
 	case errors.Is(err, chain.ErrBeyondHead):
-		return c.end(node.Undecided, problem.BeyondHead.Because("%v", err))
+		return endAs(node.Undecided, problem.BeyondHead.Because("%v", err))
 	}
-	return resultOfFailure(err)
+	return ending{Result: resultOfFailure(err)}
 }
 
 // resultOfFailure is the inverse of [node.SlotOf], for its errors.
@@ -88,56 +71,59 @@ func resultOfFailure(err error) node.Result {
 	return node.Result{Outcome: node.Unavailable, Reason: err.Error()}
 }
 
-func (c *chainCall) append(ctx context.Context) node.Result {
-	ctx, cancel := context.WithDeadline(ctx, c.req.DeadlineFrom(time.Now()))
+func (c *chainCall) append(ctx context.Context) ending {
+	ctx, cancel := withinDeadline(ctx)
 	defer cancel()
 	if c.Key == "" {
 		c.Key = rand.Text()
 	}
 	hash := sha256.Sum256([]byte(c.Key))
-	a := chain.Append{Entry: chain.Entry{Key: string(hash[:chain.KeyBytes]), Owner: c.req.Proposal.Owner, Value: c.Value}}
+	a := chain.Append{Entry: chain.Entry{Key: string(hash[:chain.KeyBytes]), Owner: exchangeOf(ctx).identity(), Value: c.Value}}
 	if c.Number != nil {
 		a.Conditional, a.After = true, *c.Number
 	}
 	got, err := c.gate.node.Chains().Append(ctx, c.Chain, a)
 	switch c.answer.Number = got.Number; got.Outcome {
 	case chain.Appended:
-		return c.end(node.Won, nil)
+		exchangeOf(ctx).tenant.CountStored(len(c.Chain) + a.Size())
+		return endAs(node.Won, nil)
 	case chain.NotHead:
-		return c.end(node.Lost, errNotHead)
+		return endAs(node.Lost, errNotHead)
 	case chain.BeyondHead:
-		return c.end(node.Lost, errBeyondHead)
+		return endAs(node.Lost, errBeyondHead)
 	case chain.KeyReused:
-		return c.end(node.Lost, errKeyReused)
+		return endAs(node.Lost, errKeyReused)
 	case chain.Sealed:
-		return c.end(node.Sealed, errChainEnded)
+		return endAs(node.Sealed, errChainEnded)
 	case chain.Forgotten:
-		return c.end(node.Retired, errForgotten)
+		return endAs(node.Retired, errForgotten)
 	case chain.Open:
 	}
 	return c.fail(err)
 }
 
 // follow reads, and while that finds nothing and the call may wait, waits for the next batch and reads again.
-func (c *chainCall) follow(ctx context.Context) node.Result {
-	for until := time.Now().Add(c.Wait); ; c.req.Arrived = (time.Time{}) {
-		result, next := c.read(ctx)
+func (c *chainCall) follow(ctx context.Context) ending {
+	for until := time.Now().Add(c.Wait); ; {
+		end, next := c.read(ctx)
 		left := time.Until(until)
-		if result.Outcome != node.Undecided || left <= 0 {
-			return result
+		if end.Outcome != node.Undecided || left <= 0 {
+			return end
 		}
-		result = c.gate.wait(ctx, node.Request{Slot: next, Wait: left}, exchangeOf(ctx).memory.Bytes())
-		if result.Outcome == node.Sealed {
-			return c.end(node.Sealed, errChainEnded)
-		} else if result.Outcome != node.Decided && result.Outcome != node.Retired {
-			return result
+		switch waited := c.gate.wait(ctx, node.Request{Slot: next, Wait: left}, exchangeOf(ctx).memory.Bytes()); {
+		case waited.Outcome == node.Sealed:
+			return endAs(node.Sealed, errChainEnded)
+		case waited.Outcome == node.Undecided:
+			return end
+		case waited.Outcome != node.Decided && waited.Outcome != node.Retired:
+			return ending{Result: waited}
 		}
 	}
 }
 
 // read also returns the slot of the next batch.
-func (c *chainCall) read(ctx context.Context) (_ node.Result, next string) {
-	ctx, cancel := context.WithDeadline(ctx, c.req.DeadlineFrom(time.Now()))
+func (c *chainCall) read(ctx context.Context) (_ ending, next string) {
+	ctx, cancel := withinDeadline(ctx)
 	defer cancel()
 	var page chain.Batch
 	err := c.gate.node.Chains().With(ctx, c.Chain, func(known *chain.Chain, slots chain.Slots) (err error) {
@@ -153,11 +139,11 @@ func (c *chainCall) read(ctx context.Context) (_ node.Result, next string) {
 	case err != nil:
 		return c.fail(err), ""
 	case len(page.Entries) == 0 && c.Op == stream.ChainHead:
-		return c.end(node.Undecided, errEmptyChain), next
+		return endAs(node.Undecided, errEmptyChain), next
 	case len(page.Entries) == 0:
-		return c.end(node.Undecided, nil), next
+		return endAs(node.Undecided, nil), next
 	case c.Op == stream.ChainRead && *c.Number > 0 && page.After >= *c.Number:
-		return c.end(node.Retired, problem.Retired.Because("entry %d is trimmed or lost; the next one that is kept is %d", *c.Number, page.After+1)), ""
+		return endAs(node.Retired, problem.Retired.Because("entry %d is trimmed or lost; the next one that is kept is %d", *c.Number, page.After+1)), ""
 	}
 	x, size := exchangeOf(ctx), 0
 	for i, e := range page.Entries {
@@ -167,18 +153,15 @@ func (c *chainCall) read(ctx context.Context) (_ node.Result, next string) {
 		x.tenant.ChargeRead(x.id, len(page.Entries)) // the identity's next call pays
 	}
 	if !x.memory.Grow(bodyCopies * size) {
-		return c.end(node.Overloaded, nil), ""
+		return endAs(node.Overloaded, nil), ""
 	}
-	return c.end(node.Decided, nil), next
+	return endAs(node.Decided, nil), next
 }
 
 // trim is a retirement. Its caller asks again until that has ended, and always names the same span or one that is retired already.
-func (c *chainCall) trim(ctx context.Context) *problem.Problem {
+func (c *chainCall) trim(ctx context.Context) ending {
 	g, x := c.gate, exchangeOf(ctx)
-	if p := g.checkNow(x.from, trimming, c.Chain); p != nil {
-		return p
-	}
-	ctx, cancel := context.WithDeadline(ctx, c.req.DeadlineFrom(time.Now()))
+	ctx, cancel := withinDeadline(ctx)
 	defer cancel()
 	var span seal.Span
 	var kept chain.Batch
@@ -187,18 +170,19 @@ func (c *chainCall) trim(ctx context.Context) *problem.Problem {
 		return err
 	})
 	if err != nil {
-		result := c.fail(err)
-		return cmp.Or(c.problem, g.refusal(&c.req, result))
+		return c.fail(err)
 	} else if c.answer.Number = kept.After + 1; kept.Index == 1 {
-		return nil
+		return endAs(node.Decided, nil)
+	} else if p := g.checkNow(x.from, trimming, c.Chain); p != nil { // the search may have taken long
+		return endAs(node.Undecided, p)
 	}
 	g.audit.Record(adminEvent("command", &x.request), "from", x.from.address)
 	progress, err := g.node.Retention().Carry(ctx, retention.Order{Span: stream.Span{Span: span}, Retire: true})
 	if err != nil {
-		return problem.Unavailable.Because("%v; the trim may still be carried out, so ask again", err)
+		return endAs(node.Undecided, problem.Unavailable.Because("%v; the trim may still be carried out, so ask again", err))
 	} else if progress.Receipt == nil {
-		return problem.Unavailable.Because("the trim is under way, and will end by itself; ask again to wait for that. %s", progress.Trouble)
+		return endAs(node.Undecided, problem.Unavailable.Because("the trim is under way, and will end by itself; ask again to wait for that. %s", progress.Trouble))
 	}
 	g.audit.Record(adminEvent("retired", &x.request))
-	return nil
+	return endAs(node.Decided, nil)
 }

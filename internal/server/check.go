@@ -61,6 +61,7 @@ type action struct {
 var (
 	proposing = &action{"propose", "slot", access.Rights.MayPropose, true}
 	reading   = &action{"read", "slot", access.Rights.MayRead, true}
+	trimming  = &action{"trim", "chain", isAdmin, true}
 	listing   = &action{"list", "prefix", access.Rights.MayRead, true}
 	watching  = &action{"watch", "prefix", access.Rights.MayRead, true}
 	// watchingWhole shows every winner's key, as a backup needs.
@@ -111,10 +112,18 @@ func (g *gate) checkCall(v *visitor, req *node.Request) *problem.Problem {
 	return g.check(v, proposing, req.Slot)
 }
 
+// check is that of the call's kind.
+func (c *gateCall) check(v *visitor) *problem.Problem {
+	if w := c.working(); w != nil {
+		return c.gate.checkDeclared(v, &w.declared)
+	}
+	return c.gate.checkCall(v, c.req)
+}
+
 // checkAgain is for a call that has been delayed, or has waited, since it was submitted.
 func (c *gateCall) checkAgain() {
 	if c.problem == nil {
-		c.problem = c.gate.checkCall(c.gate.current(c.who, time.Now()), c.req)
+		c.problem = c.check(c.gate.current(c.who, time.Now()))
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"net/http"
-	"strings"
 
 	"github.com/go-json-experiment/json"
 
@@ -20,45 +19,37 @@ import (
 // A ClaimBackend answers calls that are well formed. A claim has a key.
 type ClaimBackend func(context.Context, stream.ClaimCall) (stream.ClaimAnswer, *problem.Problem)
 
-func claimPatterns() []string {
-	return []string{"POST " + stream.ClaimsPath, "GET " + stream.ClaimsPath + "/{name}"}
-}
-
 var errNoClaim = problem.BadRequest.Because(`send at most %d bytes of JSON in UTF-8, such as {"owner": "payout-7", "names": ["invoice/1", "invoice/2"]}. Nothing was claimed`, MaxBatchBytes)
 
-// ServeHTTP must not stand behind a ServeMux, which would clean the name.
-func (backend ClaimBackend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	var call stream.ClaimCall
-	var p *problem.Problem
-	switch name, named := strings.CutPrefix(r.URL.Path, stream.ClaimsPath+"/"); {
-	case named && r.Method != http.MethodGet:
-		problem.RefuseMethod(w, r, http.MethodGet)
-		return
-	case !named && r.Method != http.MethodPost:
-		problem.RefuseMethod(w, r, http.MethodPost)
-		return
-	case r.URL.RawQuery != "" || r.URL.ForceQuery:
-		p = problem.BadRequest.Because("this call takes no query; write a ? in a name as %%3F. Nothing was claimed")
-	case named:
-		call.Names, p = []string{name}, cmp.Or(checkLimits(node.Request{Slot: name}), checkRestatedName(r, name))
-	default:
-		call, p = readClaim(w, r)
+// checkNoQuery is for the calls of claims.
+func checkNoQuery(r *http.Request) *problem.Problem {
+	if r.URL.RawQuery != "" || r.URL.ForceQuery {
+		return problem.BadRequest.Because("this call takes no query; write a ? in a name as %%3F. Nothing was claimed")
 	}
-	switch answer, ok := callBackend(w, r, backend, call, p); {
-	case !ok:
-	case call.Owner == "":
+	return nil
+}
+
+func (rs Recipes) serveHolder(w http.ResponseWriter, r *http.Request, name string, _ []byte) {
+	p := cmp.Or(checkNoQuery(r), checkLimits(node.Request{Slot: name}), checkRestatedName(r, name))
+	if answer, ok := callBackend(w, r, rs.Claims, stream.ClaimCall{Names: []string{name}}, p); ok {
 		writeJSON(w, map[string]string{"name": answer.Name, "owner": answer.Owner})
-	case answer.Won:
+	}
+}
+
+func (rs Recipes) serveClaim(w http.ResponseWriter, r *http.Request, _ string, body []byte) {
+	call, p := readClaim(r, body)
+	answer, ok := callBackend(w, r, rs.Claims, call, cmp.Or(checkNoQuery(r), p))
+	if !ok {
+		return
+	} else if answer.Won {
 		w.Header().Set("Content-Type", "application/json")
 		w.WriteHeader(http.StatusCreated)
-		fallthrough
-	default:
-		writeJSON(w, answer)
 	}
+	writeJSON(w, answer)
 }
 
 // readClaim has the strict decoder of [readBatch], for the same reason.
-func readClaim(w http.ResponseWriter, r *http.Request) (call stream.ClaimCall, _ *problem.Problem) {
+func readClaim(r *http.Request, body []byte) (call stream.ClaimCall, _ *problem.Problem) {
 	key, p := keyOfCall(r)
 	if key == "" {
 		key, p = rand.Text(), cmp.Or(p, misplacedKey(r))
@@ -66,9 +57,8 @@ func readClaim(w http.ResponseWriter, r *http.Request) (call stream.ClaimCall, _
 	if p != nil {
 		return call, p
 	}
-	body, p := readBody(w, r, MaxBatchBytes, errNoClaim)
-	if p != nil || json.Unmarshal(body, &call, json.RejectUnknownMembers(true)) != nil {
-		return call, cmp.Or(p, errNoClaim)
+	if json.Unmarshal(body, &call, json.RejectUnknownMembers(true)) != nil {
+		return call, errNoClaim
 	} else if err := call.CheckClaim(); err != nil {
 		return call, problem.BadRequest.Because("%v. Nothing was claimed", err)
 	}

@@ -41,7 +41,7 @@ type termEntry struct {
 type leaderCall struct {
 	stream.LeaderCall
 	gate         *gate
-	req          node.Request
+	proposes     bool
 	chain, token string
 	won          bool
 
@@ -54,24 +54,19 @@ type leaderCall struct {
 
 // callLeader is the node's [LeaderBackend].
 func (g *gate) callLeader(ctx context.Context, call stream.LeaderCall) (stream.LeaderAnswer, *problem.Problem) {
-	if err := g.node.Map().Needs(topology.ChainLevel); err != nil {
-		return stream.LeaderAnswer{}, problem.Unavailable.Because("there are no elections yet: %v", err)
-	}
 	c := &leaderCall{LeaderCall: call, gate: g, chain: chain.Terms(call.Name), token: ownedBy(exchangeOf(ctx).identity(), call.Token),
-		req: node.Request{Slot: call.Name, Propose: call.Op == stream.LeaderCampaign || call.Op == stream.LeaderResign, Wait: call.Wait}}
-	var answer stream.LeaderAnswer
-	var own *problem.Problem
-	result, p := g.do(ctx, &c.req, func() (result node.Result) {
-		result, own = c.conclude(c.serve(ctx))
+		proposes: call.Op == stream.LeaderCampaign || call.Op == stream.LeaderResign}
+	d := declared{kind: "elections", level: topology.ChainLevel, right: proposing, names: []string{c.Name}, proposes: c.proposes, secret: c.Token, wait: c.Wait}
+	if c.Op == stream.LeaderLook {
+		d.right = reading
+	}
+	return carry(ctx, g, d, func() (answer stream.LeaderAnswer, end ending) {
+		end.Result, end.problem = c.conclude(c.serve(ctx))
 		if answer.Leader = (stream.Leader{Term: c.head.Term, Held: c.heldFor > 0, Holder: c.head.Holder}); c.won && c.Op == stream.LeaderCampaign {
 			answer.Token = c.Token
 		}
-		return result
+		return answer, end
 	})
-	if result.Outcome == 0 || result.Outcome == node.Unavailable { // the caller has no right to hear more, or the work has not ended
-		return stream.LeaderAnswer{}, p
-	}
-	return answer, cmp.Or(own, p)
 }
 
 // conclude returns the result by which the call is counted, and any problem to give in place of the usual one.
@@ -86,7 +81,7 @@ func (c *leaderCall) conclude(err error) (node.Result, *problem.Problem) {
 		return node.Result{Outcome: node.Conflict}, errElectionConflict
 	case err != nil && !refused:
 		return resultOfFailure(err), nil
-	case !c.req.Propose:
+	case !c.proposes:
 		return node.Result{Outcome: node.Decided}, p
 	case c.won:
 		return node.Result{Outcome: node.Won}, p
@@ -98,14 +93,12 @@ func (c *leaderCall) serve(ctx context.Context) error {
 	if c.Op == stream.LeaderLook {
 		return c.look(ctx)
 	}
-	ctx, cancel := context.WithDeadline(ctx, c.req.DeadlineFrom(time.Now()))
+	ctx, cancel := withinDeadline(ctx)
 	defer cancel()
 	if c.Op == stream.LeaderCampaign {
 		return c.campaign(ctx)
 	} else if c.Op == stream.LeaderResign {
 		return c.resign(ctx)
-	} else if p := c.gate.checkNow(exchangeOf(ctx).from, proposing, c.Name); p != nil {
-		return p
 	} else if err := c.read(ctx); err != nil {
 		return err
 	} else if c.heldFor == 0 || c.head.Token != c.token {
@@ -116,7 +109,7 @@ func (c *leaderCall) serve(ctx context.Context) error {
 
 // read finds the head, and whether its term is held.
 func (c *leaderCall) read(ctx context.Context) error {
-	ctx, cancel := context.WithDeadline(ctx, c.req.DeadlineFrom(time.Now()))
+	ctx, cancel := withinDeadline(ctx)
 	defer cancel()
 	c.head, c.heldFor = termEntry{}, 0
 	err := c.gate.node.Chains().With(ctx, c.chain, func(known *chain.Chain, slots chain.Slots) error {
@@ -206,6 +199,7 @@ func (c *leaderCall) append(ctx context.Context, e termEntry) (chain.Outcome, er
 	got, err := c.gate.node.Chains().Append(ctx, c.chain, chain.Append{Entry: entry, Conditional: true, After: c.number})
 	if c.won = got.Outcome == chain.Appended && got.Number == c.number+1; c.won {
 		c.head = e
+		exchangeOf(ctx).countStored(c.chain, entry.Value)
 	} else if got.Outcome == chain.Sealed {
 		err = errElectionSealed
 	}
@@ -214,7 +208,7 @@ func (c *leaderCall) append(ctx context.Context, e termEntry) (chain.Outcome, er
 
 // look waits for the next entry, or until the term may be silent, while the caller knows how the election stands.
 func (c *leaderCall) look(ctx context.Context) error {
-	for until := time.Now().Add(c.Wait); ; c.req.Arrived = (time.Time{}) {
+	for until := time.Now().Add(c.Wait); ; {
 		err := c.read(ctx)
 		left := time.Until(until)
 		if err != nil || left <= 0 || c.head.Term != c.Term || c.heldFor > 0 != c.Held {

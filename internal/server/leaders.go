@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"net/http"
-	"strings"
 
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/transport/stream"
@@ -16,21 +15,9 @@ import (
 // A LeaderBackend answers calls that are well formed. All but a look have a token.
 type LeaderBackend func(context.Context, stream.LeaderCall) (stream.LeaderAnswer, *problem.Problem)
 
-func leaderPatterns() []string {
-	const path = stream.LeadersPath + "{name}"
-	return []string{"GET " + path, "POST " + path, "PUT " + path, "DELETE " + path}
-}
-
-var errLeaderBody = problem.BadRequest.Because("this call has no body; put its parameters in the query. Nothing was done")
-
-// ServeHTTP must not stand behind a ServeMux, which would clean the name.
-func (backend LeaderBackend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if stream.LeaderParameters[stream.LeaderOp(r.Method)] == nil {
-		problem.RefuseMethod(w, r, "GET, POST, PUT, DELETE")
-		return
-	}
-	call, p := readLeaderCall(w, r)
-	answer, ok := callBackend(w, r, backend, call, p)
+func (rs Recipes) serveLeader(w http.ResponseWriter, r *http.Request, name string, _ []byte) {
+	call, p := readLeaderCall(r, name)
+	answer, ok := callBackend(w, r, rs.Leaders, call, p)
 	if !ok {
 		return
 	} else if answer.Token != "" {
@@ -40,11 +27,9 @@ func (backend LeaderBackend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	writeJSON(w, answer)
 }
 
-func readLeaderCall(w http.ResponseWriter, r *http.Request) (stream.LeaderCall, *problem.Problem) {
-	call, err := stream.ParseLeaderCall(stream.LeaderOp(r.Method), strings.TrimPrefix(r.URL.Path, stream.LeadersPath), r.URL.RawQuery)
-	if _, p := readWhole(w, r, 0, errLeaderBody); p != nil {
-		return call, p
-	} else if err != nil {
+func readLeaderCall(r *http.Request, name string) (stream.LeaderCall, *problem.Problem) {
+	call, err := stream.ParseLeaderCall(stream.LeaderOp(r.Method), name, r.URL.RawQuery)
+	if err != nil {
 		return call, problem.BadRequest.Because("%v. Nothing was done", err)
 	} else if err := checkOnceName(call.Name); err != nil {
 		return call, problem.BadName.Because("%v", err)

@@ -1,12 +1,10 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"net/http"
-	"strings"
 	"unicode/utf8"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -23,18 +21,6 @@ type OnceBackend func(context.Context, stream.OnceCall) (stream.OnceAnswer, *pro
 // A BeatBackend takes the beats of heartbeats.
 type BeatBackend func(ctx context.Context, id string, held stream.Numbers) *problem.Problem
 
-func oncePatterns() []string {
-	const path = stream.OncePath + "{name}"
-	return []string{"GET " + path, "POST " + path, "PUT " + path, "DELETE " + path, "POST " + stream.HeartbeatsPath + "{id}"}
-}
-
-// GoesAhead reports whether a request must not wait behind its caller's other calls. If a beat or a renewal is late, a live owner is taken
-// for dead. If the end of a run is, its result is lost.
-func GoesAhead(method, path string) bool {
-	return strings.HasPrefix(path, stream.HeartbeatsPath) ||
-		(strings.HasPrefix(path, stream.OncePath) || strings.HasPrefix(path, stream.LeadersPath)) && (method == http.MethodPut || method == http.MethodDelete)
-}
-
 var (
 	errEndTooLarge  = problem.ValueTooLarge.Because("a result or a message has at most %d bytes; record a reference to it, or end the run with as=lost", once.MaxBody)
 	errBeatTooLarge = problem.ValueTooLarge.Because("a beat has at most %d bytes; send several", stream.MaxBeat)
@@ -43,14 +29,9 @@ var (
 		"put that key in the name, and give each call a random ?token=. Nothing was done")
 )
 
-// ServeHTTP must not stand behind a ServeMux, which would clean the name.
-func (backend OnceBackend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if stream.OnceParameters[stream.OnceOp(r.Method)] == nil {
-		problem.RefuseMethod(w, r, "GET, POST, PUT, DELETE")
-		return
-	}
-	call, p := readOnceCall(w, r)
-	if answer, ok := callBackend(w, r, backend, call, p); !ok {
+func (rs Recipes) serveOnce(w http.ResponseWriter, r *http.Request, name string, body []byte) {
+	call, p := readOnceCall(r, name, body)
+	if answer, ok := callBackend(w, r, rs.Once, call, p); !ok {
 		return
 	} else if answer.Status() == http.StatusNoContent {
 		w.WriteHeader(http.StatusNoContent)
@@ -68,8 +49,8 @@ func checkOnceName(name string) error {
 	return topology.CheckName(name)
 }
 
-func readOnceCall(w http.ResponseWriter, r *http.Request) (stream.OnceCall, *problem.Problem) {
-	call, err := stream.ParseOnceCall(stream.OnceOp(r.Method), strings.TrimPrefix(r.URL.Path, stream.OncePath), r.URL.RawQuery)
+func readOnceCall(r *http.Request, name string, body []byte) (stream.OnceCall, *problem.Problem) {
+	call, err := stream.ParseOnceCall(stream.OnceOp(r.Method), name, r.URL.RawQuery)
 	if err != nil {
 		return call, problem.BadRequest.Because("%v. Nothing was done", err)
 	} else if err := checkOnceName(call.Name); err != nil {
@@ -82,39 +63,25 @@ func readOnceCall(w http.ResponseWriter, r *http.Request) (stream.OnceCall, *pro
 		return call, problem.BadRequest.Because("the query is empty; write a ? in a name as %%3F. Nothing was done")
 	case call.Op == stream.OnceBegin && r.Header["Idempotency-Key"] != nil:
 		return call, errOnceKey
-	case call.Op != stream.OnceEnd:
-		if call.Op == stream.OnceBegin && call.Token == "" {
-			call.Token = rand.Text()
-		}
-		_, p := readWhole(w, r, 0, errOnceBody)
-		return call, p
-	case r.Header["Content-Length"] == nil && isForwarded(r):
-		return call, errForwardedWithoutLength
-	}
-	body, p := readBody(w, r, once.MaxBody, errEndTooLarge)
-	if call.Body = string(body); isJSONString(r.Header.Get("Content-Type"), call.Body) {
-		return call, errQuoted
-	} else if p == nil && stream.OnceKinds[call.As] != once.Result && !utf8.Valid(body) {
+	case call.Op == stream.OnceBegin && call.Token == "":
+		call.Token = rand.Text()
+	case stream.OnceKinds[call.As] != once.Result && !utf8.Valid(body):
 		return call, problem.BadRequest.Because("a message must be UTF-8. Nothing was recorded")
 	}
-	return call, p
+	call.Body = string(body)
+	return call, nil
 }
 
-func (backend BeatBackend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.Method != http.MethodPost {
-		problem.RefuseMethod(w, r, "POST")
-		return
-	}
-	id := strings.TrimPrefix(r.URL.Path, stream.HeartbeatsPath)
-	body, p := readBody(w, r, stream.MaxBeat, errBeatTooLarge)
+func (rs Recipes) serveBeat(w http.ResponseWriter, r *http.Request, id string, body []byte) {
+	var p *problem.Problem
 	held, err := stream.ParseNumbers(string(body))
 	if !stream.IsToken(id) || r.URL.RawQuery != "" {
 		err = errors.New("a heartbeat's id is 16 to 64 letters, digits, - and _, drawn at random, and a beat has no query")
 	}
 	if err != nil {
-		p = cmp.Or(p, problem.BadRequest.Because("%v", err))
+		p = problem.BadRequest.Because("%v", err)
 	}
-	beat := func(ctx context.Context, id string) (any, *problem.Problem) { return nil, backend(ctx, id, held) }
+	beat := func(ctx context.Context, id string) (any, *problem.Problem) { return nil, rs.Beats(ctx, id, held) }
 	if _, ok := callBackend(w, r, beat, id, p); ok {
 		w.WriteHeader(http.StatusNoContent)
 	}

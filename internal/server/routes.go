@@ -39,7 +39,7 @@ type route struct {
 	takes    arguments // of an administrator's route
 }
 
-// routes returns the routes by their ServeMux patterns, except for those of [SlotHandler] and gRPC. Each is
+// routes returns the routes by their ServeMux patterns, except for those of [SlotHandler], [Recipes] and gRPC. Each is
 // described in api/openapi.yaml.
 func (a *api) routes() map[string]route {
 	return map[string]route{
@@ -96,7 +96,7 @@ func (a *api) routes() map[string]route {
 
 // Patterns returns every HTTP route as a ServeMux pattern.
 func Patterns() []string {
-	return slices.AppendSeq(slices.Concat(slotPatterns(), chainPatterns(), oncePatterns(), leaderPatterns(), claimPatterns()), maps.Keys(new(api).routes()))
+	return slices.AppendSeq(slices.Concat(slotPatterns(), recipePatterns()), maps.Keys(new(api).routes()))
 }
 
 // needsNoMap matches the paths that a node serves before it believes its map.
@@ -106,6 +106,7 @@ var needsNoMap = regexp.MustCompile(`^/(livez|metrics|v1/status|v1/founding)$`)
 func (a *api) handler() http.Handler {
 	slots := a.restrict(route{audience: identified, handler: SlotHandler{Backend: a.gate, Rejected: a.gate.reject}.ServeHTTP})
 	recipes := Recipes{a.gate.callChain, a.gate.callOnce, a.gate.takeBeat, a.gate.callLeader, a.gate.callClaim}
+	built := a.restrict(route{audience: identified, handler: recipes.serve})
 	rpc, others := a.grpcHandler(), a.router()
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -115,7 +116,7 @@ func (a *api) handler() http.Handler {
 		case isSlotRequest(r):
 			slots(w, r)
 		case recipes.HandlerFor(r.URL.Path) != nil:
-			a.restrict(route{audience: identified, handler: recipes.HandlerFor(r.URL.Path).ServeHTTP})(w, r)
+			built(w, r)
 		case isGRPC(r):
 			rpc.ServeHTTP(w, r)
 		default:

@@ -63,7 +63,9 @@ type Tenant struct {
 	intake   *rate.Limiter
 	registry *prometheus.Registry
 
-	ahead, beats *rate.Limiter // see ReserveAhead and ReserveBeat
+	ahead, beats, looks *rate.Limiter // see ReserveAhead, ReserveBeat and ReserveLook
+	// dear is held to reserve more than maxCost, so that each such call sees the debt of those that came with it.
+	dear sync.Mutex
 
 	batchTurn    chan struct{} // full while a batch has its turn; see pacing.go
 	pacedBatches atomic.Int32
@@ -104,6 +106,7 @@ func newTenant(name string) *Tenant {
 	t.batchTurn = make(chan struct{}, 1)
 	t.intake = rate.NewLimiter(rate.Inf, 2*maxCost+refusalsPerSecond/10)
 	t.ahead, t.beats = rate.NewLimiter(rate.Inf, maxCost), rate.NewLimiter(rate.Inf, maxCost)
+	t.looks = rate.NewLimiter(rate.Inf, maxCost)
 	factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"identity": name}, t.registry))
 	requests := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "verdict_identity_requests_total",
@@ -115,7 +118,7 @@ func newTenant(name string) *Tenant {
 	t.limited, t.forbidden = requests.WithLabelValues("limited"), requests.WithLabelValues("forbidden")
 	t.decidedBytes = factory.NewCounter(prometheus.CounterOpts{
 		Name: "verdict_identity_decided_bytes_total",
-		Help: "Bytes of name, key and value in the proposals that this node told an identity it had won.",
+		Help: "Bytes of name, key and value in the slots that an identity has won through this node, those of chains, claims, once and elections included.",
 	})
 	t.duration = factory.NewHistogram(prometheus.HistogramOpts{
 		Name:    "verdict_identity_request_duration_seconds",
@@ -155,6 +158,10 @@ func (t *Tenant) ReserveBeat(id *access.Identity, ranges int) (time.Duration, *p
 }
 
 func (t *Tenant) reserveIn(limiter *rate.Limiter, id *access.Identity, cost int) (time.Duration, *problem.Problem) {
+	if cost > maxCost {
+		t.dear.Lock()
+		defer t.dear.Unlock()
+	}
 	now := time.Now()
 	setRate(limiter, id, now)
 	owed := -limiter.TokensAt(now)
@@ -164,7 +171,9 @@ func (t *Tenant) reserveIn(limiter *rate.Limiter, id *access.Identity, cost int)
 	}
 	// A call waits for the debt of earlier calls, and its own cost delays the next one. So even the most expensive
 	// call gets through at any rate.
-	limiter.ReserveN(now, min(cost, maxCost))
+	for ; cost > 0; cost -= maxCost { // a limiter takes no more than its burst at a time
+		limiter.ReserveN(now, min(cost, maxCost))
+	}
 	return timeToRepay(id, owed), nil
 }
 
@@ -178,11 +187,17 @@ func (t *Tenant) ChargeRead(id *access.Identity, records int) time.Duration {
 	return t.limiter.ReserveN(now, min(1+records/recordsPerCall, maxCost)).DelayFrom(now)
 }
 
-// Charge counts further calls for one that has been let in. The identity's next calls pay for them.
-func (t *Tenant) Charge(id *access.Identity, calls int) {
-	for now := time.Now(); t != nil && id.Rate > 0 && calls > 0; calls -= maxCost {
-		t.limiter.ReserveN(now, min(calls, maxCost))
+// ReserveLook returns how soon a call that waits may look again, which is no later than the end of its wait. Looks have a rate of their own,
+// so that they keep out no call.
+func (t *Tenant) ReserveLook(id *access.Identity, left time.Duration) time.Duration {
+	if t == nil || id.Rate == 0 {
+		return 0
 	}
+	now := time.Now()
+	if setRate(t.looks, id, now); timeToRepay(id, -t.looks.TokensAt(now)) >= left {
+		return left
+	}
+	return min(t.looks.ReserveN(now, 1).DelayFrom(now), left)
 }
 
 // CostOf returns how many calls a request counts as.
@@ -235,11 +250,16 @@ func (t *Tenant) Observe(req node.Request, outcome node.Outcome, took time.Durat
 	if t == nil {
 		return
 	}
-	if t.outcomes[outcome].Inc(); outcome == node.Won {
-		t.decidedBytes.Add(float64(len(req.Slot) + len(req.Proposal.Owner) + len(":") + len(req.Proposal.Key) + len(req.Proposal.Value)))
-	}
+	t.outcomes[outcome].Inc()
 	if req.Wait == 0 && outcome != node.Overloaded {
 		t.duration.Observe(took.Seconds())
+	}
+}
+
+// CountStored counts the bytes of a slot that the identity has won.
+func (t *Tenant) CountStored(bytes int) {
+	if t != nil {
+		t.decidedBytes.Add(float64(bytes))
 	}
 }
 
