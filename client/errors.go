@@ -53,7 +53,7 @@ var (
 
 // UnknownOutcomeError says that a proposal was sent but not answered. It may
 // have won, and it may win at any later time. To find out, propose the same
-// value again with this key.
+// value again with this key. The error's text leaves the key out, since whoever has it can be told "won".
 //
 // From [Client.Once] it has no key, and says that a claim was not answered. The action has not run, so call Once again.
 type UnknownOutcomeError struct {
@@ -66,7 +66,7 @@ func (e *UnknownOutcomeError) Error() string {
 	if e.Key == "" {
 		return fmt.Sprintf("the action has not run, but the outcome of its claim is unknown: %v; call again", e.Err)
 	}
-	return fmt.Sprintf("the outcome is unknown: %v; repeat the call for %q with the key %q", e.Err, e.Slot, e.Key)
+	return fmt.Sprintf("the outcome is unknown: %v; repeat the call for %q with this error's key", e.Err, e.Slot)
 }
 
 func (e *UnknownOutcomeError) Unwrap() error { return e.Err }

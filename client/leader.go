@@ -65,7 +65,7 @@ func (e Election) Campaign(ctx context.Context, holder string, lease time.Durati
 	defer e.client.followMap()()
 	for {
 		// Each attempt has its own token, since its lease counts from when it was sent.
-		call, sent := stream.LeaderCall{Op: stream.LeaderCampaign, Name: e.name, Holder: holder, Lease: lease, Token: rand.Text()}, time.Now()
+		call, sent := stream.LeaderCall{Op: stream.LeaderCampaign, Name: e.name, Holder: holder, Lease: lease, Token: rand.Text()}, e.client.leaseTime()
 		attempt, cancel := context.WithTimeout(ctx, lease/5*3)
 		answer, err := e.client.RelayLeader(attempt, call)
 		if cancel(); err == nil && answer.Token != "" {
@@ -93,7 +93,7 @@ type Term struct {
 	call   stream.LeaderCall
 	ctx    context.Context
 	end    context.CancelCauseFunc
-	until  atomic.Pointer[time.Time]
+	until  atomic.Pointer[time.Time] // by the client's leaseTime
 }
 
 func (e Election) hold(call stream.LeaderCall, number uint64, sent time.Time) *Term {
@@ -107,11 +107,12 @@ func (e Election) hold(call stream.LeaderCall, number uint64, sent time.Time) *T
 // keep renews the term a fifth of the lease after each answered request was sent, and returns why it has stopped.
 func (t *Term) keep(sent time.Time) error {
 	defer t.client.followMap()()
+	defer t.client.watchOver(t)()
 	renewal := t.call
 	renewal.Op = stream.LeaderRenew
 	for {
 		select {
-		case <-time.After(time.Until(sent.Add(renewal.Lease / 5))):
+		case <-time.After(sent.Add(renewal.Lease / 5).Sub(t.client.leaseTime())):
 		case <-t.client.open.Done():
 			return ErrClosed
 		case <-t.ctx.Done():
@@ -119,8 +120,8 @@ func (t *Term) keep(sent time.Time) error {
 		if !t.Held() {
 			return errLapsed
 		}
-		ctx, cancel := context.WithDeadline(t.ctx, *t.until.Load())
-		sent = time.Now()
+		sent = t.client.leaseTime()
+		ctx, cancel := context.WithTimeout(t.ctx, t.until.Load().Sub(sent))
 		_, err := t.client.RelayLeader(ctx, renewal)
 		if cancel(); err != nil {
 			return err
@@ -135,12 +136,16 @@ var errLapsed = errors.New("it was not renewed in time")
 // Context ends with the term: on Resign or Close, or a fifth of the lease before a rival may take over. Its cause is an [ErrDeposed].
 func (t *Term) Context() context.Context { return t.ctx }
 
-// Held reports whether the term lasts. It reads the clock, so it is also right just after the process was paused.
+// Held reports whether the term lasts. It reads the clock, so it is also right just after the process was paused, or its machine suspended.
 func (t *Term) Held() bool {
-	if !time.Now().Before(*t.until.Load()) {
+	t.endIfLapsed(t.client.leaseTime())
+	return t.ctx.Err() == nil
+}
+
+func (t *Term) endIfLapsed(now time.Time) {
+	if !now.Before(*t.until.Load()) {
 		t.end(because(ErrDeposed, errLapsed))
 	}
-	return t.ctx.Err() == nil
 }
 
 // Resign ends the term, and lets a rival win at once. So stop the leader's work first. If it fails, rivals wait for the lease.

@@ -24,14 +24,14 @@ func inAnOutage(t *testing.T, story func(t *testing.T, c *Client)) {
 }
 
 // withAnswers tells a story of a client whose nodes give each request the status and the body that answer returns.
-func withAnswers(t *testing.T, answer func() (int, string), story func(t *testing.T, c *Client)) {
+func withAnswers(t *testing.T, answer func(*http.Request) (int, string), story func(t *testing.T, c *Client)) {
 	withDialer(t, func(context.Context, string, string) (net.Conn, error) {
 		near, far := net.Pipe()
 		go func() {
 			defer far.Close()
 			if r, err := http.ReadRequest(bufio.NewReader(far)); err == nil {
 				_, _ = io.Copy(io.Discard, r.Body)
-				status, body := answer()
+				status, body := answer(r)
 				fmt.Fprintf(far, "HTTP/1.0 %d\r\nVerdict-Cluster: %s\r\n\r\n%s", status, strings.Repeat("1", 32), body)
 			}
 		}()
@@ -78,7 +78,9 @@ func TestInAnOutageTheEndsOfRunsDoNotTimeOutOneAfterAnother(t *testing.T) {
 }
 
 func TestAnEndThatIsShedOutlastsItsTimeoutButNotForEver(t *testing.T) {
-	shed := func() (int, string) { return http.StatusTooManyRequests, `{"type":"urn:verdict:problem:overloaded"}` }
+	shed := func(*http.Request) (int, string) {
+		return http.StatusTooManyRequests, `{"type":"urn:verdict:problem:overloaded"}`
+	}
 	withAnswers(t, shed, func(t *testing.T, c *Client) {
 		began := time.Now()
 		_, err := c.endRun(t.Context(), stream.OnceCall{Op: stream.OnceEnd, Name: "job"})
@@ -91,7 +93,7 @@ func TestAnEndThatIsShedOutlastsItsTimeoutButNotForEver(t *testing.T) {
 // They take longer in all than an end's timeout, so none may go out of turn merely for having waited.
 func TestEndsTakeTurnsWhileTheyAreAnswered(t *testing.T) {
 	var open atomic.Int32
-	withAnswers(t, func() (int, string) {
+	withAnswers(t, func(*http.Request) (int, string) {
 		if open.Add(1) > 2 {
 			t.Error("over 128 KiB of ends are in flight")
 		}

@@ -215,7 +215,7 @@ func (b backend) serveListing(w http.ResponseWriter, r *http.Request) {
 func problemOf(err error, req node.Request) *problem.Problem {
 	unknown, sent := errors.AsType[*client.UnknownOutcomeError](err)
 	if sent {
-		err = unknown.Err // the whole would quote the key
+		err = unknown.Err
 	}
 	advice := "ask again"
 	if req.Propose {

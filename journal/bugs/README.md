@@ -439,3 +439,7 @@ Found in release 0.2.0:
 - [A proposal that had waited for a rival was refused](parked-proposal-lost-its-record.md)
 - [Slow reads outlasted a catch-up](slow-reads-outlasted-a-catch-up.md)
 - [Shed waits of the Go client went back to the full node](shed-waits-went-back-to-the-full-node.md)
+- [Errors quoted the tokens of runs and terms](errors-quoted-tokens.md)
+- [Withdrawals and results were given up in a long outage](withdrawals-were-given-up.md)
+- [A suspended leader still held its term](a-suspended-leader-held-its-term.md)
+- [A Go client's handshakes starved its own renewals](handshakes-starved-renewals.md)

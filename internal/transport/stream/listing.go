@@ -226,7 +226,7 @@ func (l Lister) send(ctx context.Context, method, url, body string) (*http.Respo
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { conn = got.Conn }})
 	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
 	if err != nil {
-		return nil, err
+		return nil, errors.Unwrap(err) // the whole would quote the URL
 	}
 	maps.Copy(request.Header, l.header)
 	authorize(request, l.dialer.token())

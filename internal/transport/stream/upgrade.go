@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
@@ -170,8 +171,12 @@ func (r *rechecker) checkIfDue() error {
 }
 
 // send makes an HTTP request. It takes no answer over a kept connection whose node has been revoked since.
+// Its error does not quote the URL, which may hold the token of a run or a term.
 func (d Dialer) send(web *http.Client, request *http.Request) (*http.Response, error) {
 	response, err := web.Do(request)
+	if quoting, ok := errors.AsType[*url.Error](err); ok {
+		return nil, quoting.Err
+	}
 	if err == nil && d.Recheck != nil && response.TLS != nil {
 		if err := d.Recheck(*response.TLS); err != nil {
 			defer web.CloseIdleConnections()

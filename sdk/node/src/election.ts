@@ -7,6 +7,7 @@ import {InvalidError, UnavailableError} from './errors.js';
 import {drawKeys} from './keys.js';
 import type {Request} from './node.js';
 import type {Runs} from './once.js';
+import {leaseTime} from './terms.js';
 
 const POLL = 2000;
 // These are shares of the lease, from when the last answered request was sent.
@@ -78,8 +79,8 @@ export class Election {
       throw new InvalidError('give the holder as text, and the lease as a number of milliseconds, from 1,000 to those of 7 days');
     }
     for (;;) {
-      const [token, sent] = [drawKeys(1)[0]!, performance.now()]; // each attempt has its own, since its lease counts from when it was sent
-      const attempt = {...limit, deadline: Math.min(limit.deadline, sent + ATTEMPT_LASTS * lease)};
+      const [token, sent] = [drawKeys(1)[0]!, leaseTime()]; // each attempt has its own, since its lease counts from when it was sent
+      const attempt = {...limit, deadline: Math.min(limit.deadline, performance.now() + ATTEMPT_LASTS * lease)};
       try {
         let known = await ask(cluster, 'POST', this.name, {holder, lease: `${Math.round(lease)}ms`, token}, attempt);
         if (known.token) return new Term(this.#runs, this.name, known.term, token, lease, sent);
@@ -108,7 +109,7 @@ export class Term {
   /** Use `Election.campaign`. */
   constructor(runs: Runs, name: string, readonly number: number, token: string, lease: number, sent: number) {
     this.#resign = limit => ask(runs.cluster, 'DELETE', name, {token}, limit);
-    runs.terms.add(this.#ending);
+    runs.terms.add(this.#ending, () => this.held);
     runs.heartbeat.cluster.tend();
     void this.#keep(limit => ask(runs.heartbeat.cluster, 'PUT', name, {token}, limit), lease, sent)
       .catch(error => this.#ending.abort(error)).finally(() => runs.terms.delete(this.#ending));
@@ -117,15 +118,15 @@ export class Term {
   async #keep(renew: (limit: Limit) => Promise<Leader>, lease: number, sent: number): Promise<void> {
     while (this.held) {
       this.#until = sent + HELD_FOR * lease;
-      await sleep(Math.max(sent + RENEW_AFTER * lease - performance.now(), 0), undefined, {signal: this.signal});
-      sent = performance.now();
-      if (this.held) await renew({deadline: this.#until, signal: this.signal});
+      await sleep(Math.max(sent + RENEW_AFTER * lease - leaseTime(), 0), undefined, {signal: this.signal});
+      sent = leaseTime();
+      if (this.held) await renew({deadline: performance.now() + this.#until - sent, signal: this.signal});
     }
   }
 
-  /** Whether the term lasts. This reads the clock, so it is also right just after a pause. */
+  /** Whether the term lasts. This reads the clock, so it is also right just after a pause or a suspension. */
   get held(): boolean {
-    if (performance.now() >= this.#until) this.#ending.abort(new UnavailableError('the term was not renewed in time'));
+    if (leaseTime() >= this.#until) this.#ending.abort(new UnavailableError('the term was not renewed in time'));
     return !this.signal.aborted;
   }
 

@@ -35,6 +35,7 @@ export class OutcomeUnknownError extends VerdictError {
   constructor(readonly slot: string, readonly key: string, cause: Error) {
     super(key ? `the outcome is unknown: ${cause.message}; repeat the call for "${slot}" with this error's key`
       : `the action has not run, but the outcome of its claim is unknown: ${cause.message}; call again`, {cause}); // from `once`
+    Object.defineProperty(this, 'key', {enumerable: false}); // or a log of the error would hold it
   }
 }
 

@@ -3,7 +3,7 @@ import {createHash} from 'node:crypto';
 import {hostname} from 'node:os';
 import {isUint8Array} from 'node:util/types';
 
-import {Claims} from './claims.js';
+import {Claims, mayPassLater} from './claims.js';
 import {type CallOptions, type Data, namedRequest, nameOf} from './client.js';
 import {Cluster, holding, type Limit, NOT_VERDICT, ONCE_PATH} from './cluster.js';
 import {Ends} from './ends.js';
@@ -14,6 +14,7 @@ import {
 import {Heartbeat} from './heartbeat.js';
 import {drawKeys} from './keys.js';
 import type {Request, Response} from './node.js';
+import {Terms} from './terms.js';
 
 const MAX_NAME = 480;
 export const MAX_BODY = 65_000;
@@ -57,7 +58,7 @@ export class Runs {
   readonly heartbeat: Heartbeat;
   readonly claims: Claims;
   /** The terms of elections that the client holds. */
-  readonly terms = new Set<AbortController>();
+  readonly terms = new Terms();
 
   constructor(readonly cluster: Cluster) {
     this.ends = new Ends(new Cluster(cluster.settings));
@@ -68,7 +69,7 @@ export class Runs {
   close(): Promise<void> {
     return this.claims.close(() => {
       [this, this.ends, this.heartbeat].forEach(each => each.cluster.close());
-      this.terms.forEach(term => term.abort(new UnavailableError('the client is closed')));
+      this.terms.abort(new UnavailableError('the client is closed'));
     });
   }
 }
@@ -153,7 +154,7 @@ export class Once {
       }
     } catch (error) {
       // If one copy of a begin is invalid, so are all.
-      if (this.#doubts && !(error instanceof InvalidError)) this.runs.claims.withdraw(this.#request('DELETE', {token: this.#token, fingerprint: this.#fingerprint}));
+      if (this.#doubts && !(error instanceof InvalidError)) this.runs.claims.owe(this.#request('DELETE', {token: this.#token, fingerprint: this.#fingerprint}));
       const isUnanswered = error instanceof UnavailableError || error instanceof DeniedError;
       throw this.#doubts && isUnanswered ? new OutcomeUnknownError(`${this.name}/once/`, '', error) : error;
     }
@@ -208,6 +209,10 @@ export class Once {
       [answer, isRecorded] = [answerIn(response), response?.status === 201];
       while (answer.state === 'in progress') answer = await this.#awaitNews(answer, 0); // this run was superseded
     } catch (error) {
+      if (!answer && mayPassLater(error)) {
+        this.runs.claims.owe(end, this.#heartbeat?.letGo);
+        this.#heartbeat = undefined;
+      }
       if (answer && (error instanceof DeniedError || error instanceof ConflictError)) throw new InProgressError(answer.fence, answer.owner ?? '', error);
       throw error instanceof InProgressError ? error : new NotRecordedError(fence, result, error);
     }

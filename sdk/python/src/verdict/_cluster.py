@@ -21,6 +21,7 @@ from ._node import PROBE_INTERVAL, SLOWEST_UPLOAD, UNNAMED, Endpoint, Node, Requ
 from ._placement import LEAST_NODES, Placement
 from ._ramp import Ramp
 from ._settings import Settings
+from ._terms import Terms
 from ._turns import Turns
 from ._types import BeyondHead, Conflict, Denied, Invalid, Mismatch, NotHead, Retired, Sealed, Unavailable, VerdictError
 
@@ -140,13 +141,13 @@ class Cluster:
         self._placement = Placement()
         self._up: list[Node] = []  # at the last survey
         self._next_survey = -math.inf
-        self.turns, self.claims = Turns(), Claims()
+        self.turns, self.claims = Turns(), Claims(self)
         self.shed_at = -math.inf  # when a node last answered 429
         # A balancer may need a new connection to a node for each batch or listing. A thousand handshakes would put it so far behind
         # that it failed every call, the heartbeat included.
         self.batches = Ramp(room=32, growth=0, turn=0.25, plenty=256)
         self.waits = Ramp(room=2, growth=1 / 16, turn=0.05)  # hundreds that began together would stand before a proposal
-        self.terms: set[asyncio.Task[None]] = set()  # each renews one
+        self.terms = Terms()
         self.closed = False
 
     @cached_property
@@ -175,7 +176,7 @@ class Cluster:
 
     async def close(self) -> None:
         self.refuse_calls()
-        tasks = [task for endpoint in self._endpoints for task in endpoint.close()] + [term for term in self.terms if term.cancel()]
+        tasks = [task for endpoint in self._endpoints for task in endpoint.close()] + self.terms.cancel()
         if self._lanes:
             await asyncio.gather(*(each.close() for each in self._lanes))
         if tasks:

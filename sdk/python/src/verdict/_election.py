@@ -12,6 +12,7 @@ from urllib.parse import urlencode
 from ._client import DEFAULT_TIMEOUT, AsyncClient, _name
 from ._cluster import NOT_VERDICT, Cluster, holding
 from ._node import named_request
+from ._terms import lease_time
 from ._types import Invalid, Leader, Unavailable, VerdictError
 
 if TYPE_CHECKING:
@@ -47,8 +48,7 @@ class AsyncTerm:
         self.number, self._cluster, self._name, self._token = number, cluster, name, token
         self._until, self._is_over = sent + _HELD_FOR * lease, False
         self._keeping = asyncio.create_task(self._keep(lease, sent))
-        cluster.terms.add(self._keeping)
-        self._keeping.add_done_callback(cluster.terms.discard)
+        cluster.terms.add(self._keeping, lambda: self.held)
 
     async def _keep(self, lease: float, sent: float) -> None:
         lane = self._cluster.for_beats
@@ -56,15 +56,15 @@ class AsyncTerm:
         with contextlib.suppress(VerdictError):
             while self.held:
                 self._until = sent + _HELD_FOR * lease
-                await asyncio.sleep(sent + _RENEW_AFTER * lease - monotonic())
+                await asyncio.sleep(sent + _RENEW_AFTER * lease - lease_time())
                 if self.held:
-                    sent = monotonic()
-                    await _ask(lane, "PUT", self._name, self._until, token=self._token)
+                    sent = lease_time()
+                    await _ask(lane, "PUT", self._name, monotonic() + self._until - sent, token=self._token)
 
     @property
     def held(self) -> bool:
-        """Whether the term lasts. It ends a fifth of the lease before a rival may take over. This reads the clock, so it is right after a pause too."""
-        if monotonic() >= self._until or self._keeping.done() or self._cluster.closed:
+        """Whether the term lasts. It ends a fifth of the lease before a rival may take over. This reads the clock, so it is right after a pause or a suspension too."""
+        if lease_time() >= self._until or self._keeping.done() or self._cluster.closed:
             self._is_over = True
         return not self._is_over
 
@@ -119,9 +119,9 @@ class AsyncElection:
             raise Invalid("give the holder as text, and the lease as a number of seconds, from 1 to those of 7 days")
         cluster, deadline = self._client._cluster, math.inf if timeout is None else monotonic() + timeout
         while True:
-            token, sent = secrets.token_hex(16), monotonic()  # each attempt has its own, since its lease counts from when it was sent
+            token, sent = secrets.token_hex(16), lease_time()  # each attempt has its own, since its lease counts from when it was sent
             try:
-                known, won = await _ask(cluster, "POST", self.name, min(deadline, sent + _ATTEMPT_LASTS * lease),
+                known, won = await _ask(cluster, "POST", self.name, min(deadline, monotonic() + _ATTEMPT_LASTS * lease),
                                         holder=holder, lease=f"{round(lease * 1000)}ms", token=token)
                 if won:
                     return AsyncTerm(cluster, self.name, known.term, token, lease, sent)

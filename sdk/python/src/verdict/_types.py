@@ -153,6 +153,9 @@ class OutcomeUnknown(VerdictError):
             return f"the action has not run, but the outcome of its claim is unknown: {self.reason}; call again"
         return f"the outcome is unknown: {self.reason}; repeat the call for {self.slot!r} with this error's key"
 
+    def __repr__(self) -> str:
+        return f"OutcomeUnknown({str(self)!r})"  # without the key, since whoever has it can be told "won"
+
 
 class Mismatch(VerdictError):
     """The name of a `once` was claimed for another request."""

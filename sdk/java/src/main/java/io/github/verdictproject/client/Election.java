@@ -2,6 +2,7 @@ package io.github.verdictproject.client;
 
 import static io.github.verdictproject.client.Cluster.NEVER;
 import static io.github.verdictproject.client.Cluster.now;
+import static io.github.verdictproject.client.Terms.leaseTime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.github.verdictproject.client.Cluster.Limit;
@@ -93,9 +94,9 @@ public final class Election {
     while (true) {
       String token = Proposal.drawKey(); // each attempt has its own, since its lease counts from when it was sent
       String query = "?holder=" + URLEncoder.encode(holder, UTF_8) + "&lease=" + lease.toMillis() + "ms&token=" + token;
-      double sent = now();
+      double sent = leaseTime();
       try {
-        Answer answer = ask(request("POST", query, 0), Math.min(deadline, sent + ATTEMPT_LASTS * lease.toMillis()));
+        Answer answer = ask(request("POST", query, 0), Math.min(deadline, now() + ATTEMPT_LASTS * lease.toMillis()));
         if (answer.won) {
           return new Term(answer.leader.term, token, lease.toMillis()).begin(sent);
         }
@@ -137,11 +138,8 @@ public final class Election {
     }
 
     private Term begin(double sent) {
-      shared.terms().add(over);
-      over.thenRun(() -> {
-        shared.terms().remove(over);
-        timer.cancel(false); // which would keep the thread
-      });
+      shared.terms().add(over, this::held);
+      over.thenRun(() -> timer.cancel(false)); // which would keep the thread
       lane.connect();
       extend(sent);
       return this;
@@ -150,7 +148,7 @@ public final class Election {
     private void extend(double sent) {
       if (held()) {
         until = sent + HELD_FOR * lease;
-        timer = lane.after(sent + RENEW_AFTER * lease - now(), this::renew);
+        timer = lane.after(sent + RENEW_AFTER * lease - leaseTime(), this::renew);
       }
       if (over.isDone()) {
         timer.cancel(false);
@@ -159,10 +157,10 @@ public final class Election {
 
     private void renew() {
       if (held()) {
-        double sent = now();
+        double sent = leaseTime();
         Request renewal = request("PUT", "?token=" + token, 0);
         renewal.headers().put("Idempotency-Key", token); // without one HAProxy gives it a connection of its own
-        lane.new Limit(until).ask(renewal).thenApply(Answer::in).thenRun(() -> extend(sent)).exceptionally(error -> {
+        lane.new Limit(now() + until - sent).ask(renewal).thenApply(Answer::in).thenRun(() -> extend(sent)).exceptionally(error -> {
           over.complete(null);
           return null;
         });
@@ -174,9 +172,9 @@ public final class Election {
       return number;
     }
 
-    /** Says whether the term lasts. This reads the clock, so it is also right just after a pause. */
+    /** Says whether the term lasts. This reads the clock, so it is also right just after a pause or a suspension. */
     public boolean held() {
-      if (now() >= until || lane.closed) {
+      if (leaseTime() >= until || lane.closed) {
         over.complete(null);
       }
       return !over.isDone();

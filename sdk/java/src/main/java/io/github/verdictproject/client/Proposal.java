@@ -48,6 +48,12 @@ public record Proposal(String slot, byte[] value, String key) implements Seriali
     return value.clone();
   }
 
+  /** Leaves out the key, since whoever has it can be told "won". */
+  @Override
+  public String toString() {
+    return "Proposal[slot=" + slot + "]";
+  }
+
   private static SecureRandom kernel() {
     try {
       return SecureRandom.getInstance("NativePRNGNonBlocking");

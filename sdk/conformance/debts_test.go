@@ -1,0 +1,45 @@
+package conformance
+
+import (
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/local"
+)
+
+func TestWithdrawalsAndResultsOutlastALongOutage(t *testing.T) {
+	const outage = 35 * time.Second
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, clients, func(t *testing.T, name string) {
+		network := c.startRelays(t)
+		d, other := c.driver(t, name, network.environment...), c.driver(t, after(name))
+		paid := d.once(name, 0, patience).running(t, 1)
+		unpaid := untilClaimed(t, name+" unpaid", func(job string, timeout time.Duration) bool {
+			network.reset()
+			network.dropRepliesOnceDecided(c, job+"/once/0")
+			return d.once(job, 0, timeout).result().kind() == "OutcomeUnknown" && c.holds(job+"/once/0").kind() == "value"
+		})
+		network.dropRequests()
+		over := time.After(outage)
+		paid.end("return", "receipt").result().is(t, "NotRecorded", "1")
+		<-over
+		network.reset()
+		other.once(name, 0, patience).result().is(t, "replayed", "receipt", "1")
+		other.once(unpaid, 0, patience).running(t, 2)
+	})
+}
+
+func TestNoErrorHoldsATermsToken(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, clients, func(t *testing.T, name string) {
+		network := c.startRelays(t)
+		d := c.driver(t, name, network.environment...)
+		d.election(name, "leader").result().is(t, "leaders")
+		network.dropRequests()
+		said := d.begin("election", 3*time.Second, name, "campaign", "first", longTerm).result().is(t, "Unavailable")[1]
+		if regexp.MustCompile(`[A-Za-z0-9_-]{22}`).MatchString(said) {
+			t.Errorf("the error is: %s", said)
+		}
+	})
+}
