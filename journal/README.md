@@ -133,6 +133,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [Finding bugs beyond a complete search](finding-deep-bugs.md) | Random runs that start from rare states found planted bugs 123 times, against 4 | Tuning the sampler's settings will help. |
 | [Checking progress](checking-progress.md) | From every state the faults stop, and a simulated clock shows whether answers come in time | It is enough that every request is answered, even by a refusal. |
 | [A plain check in minutes](a-check-in-minutes.md) | Every fault meets every kind of request at both sizes, rungs run side by side, and CI keeps the costliest | Keys and SHA-256 are worth a redesign. |
+| [A witness for every bound](witnesses-of-bounds.md) | One real run must reach each bound that a report prints, or the check fails | A search that reaches its goals has reached its bounds. **This gave a false proof.** |
 
 ## Testing and reviewing it
 

@@ -31,6 +31,8 @@ type walk struct {
 	active local.Bits
 	// abandoned is set if the walk stopped at its limit.
 	abandoned bool
+	// beyond becomes the summary's.
+	beyond []*local.OutputInfo
 
 	// Scratch space.
 	later   []walkStep
@@ -64,7 +66,7 @@ func (s *merger) walkUpTo(v *view, most int64) *walk {
 	w := walkPool.Get().(*walk)
 	w.merger, w.muted, w.base = s, v.muted, s.bases.At(v.base)
 	w.inbox, w.ways, w.wants = local.BitsOf(w.base.inbox), w.ways[:0], wants{}
-	w.initiatives, w.active, w.abandoned = nil, w.active[:0], false
+	w.initiatives, w.active, w.abandoned, w.beyond = nil, w.active[:0], false, nil
 	w.reached.Reset()
 	w.effects.Reset()
 	for _, root := range w.base.roots {
@@ -185,6 +187,8 @@ type summary struct {
 	free int
 	// abandoned is set in an over-approximation that was too large to walk, and is given up.
 	abandoned bool
+	// beyond has the noise of the steps for which an exit lacks a root: see sources. They come after the exit, outside the view.
+	beyond []*local.OutputInfo
 	*viewOutputs
 }
 
@@ -241,7 +245,7 @@ func (w *walk) summarise() *summary {
 			sum.exits = w.appendExits(sum.exits, effect)
 		}
 	}
-	sum.exits = slices.Clone(sum.exits)
+	sum.exits, sum.beyond = slices.Clone(sum.exits), w.beyond
 	sum.free = slices.IndexFunc(sum.exits, func(x exit) bool { return x.free })
 	if w.base.open && !w.abandoned {
 		for _, in := range w.base.inbox {
@@ -419,7 +423,16 @@ func (w *walk) linkFrom(from local.Point) {
 		for at := range t.Find(to.State) {
 			if to.Spent.Within(t.Points[at].Spent) && w.isSilent(e.Effect) {
 				t.next, t.entered[at] = append(t.next, int32(at)), true
+				w.noteNoise(e.Effect)
 			}
+		}
+	}
+}
+
+func (w *walk) noteNoise(effect local.Effect) {
+	for _, o := range w.graph.Outputs(effect) {
+		if info := w.graph.Output(o); w.isNoise(info, false) && !slices.Contains(w.beyond, info) {
+			w.beyond = append(w.beyond, info)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,7 +21,8 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Confirm a certificate from 'verdict check' against this binary's handlers",
 		Long: `Verify confirms, without searching, that the certificate's set of states holds the
 start, is closed under every step of this binary's handlers, and has no step that
-breaks a promise. It exits 0 if so, and 3 if not.`,
+breaks a promise. It also finds a run that reaches each bound. It exits 0 if so,
+and 3 if not.`,
 		Example: `  verdict check --replicas 3 --proposers 2 --certificate safe.cert
   verdict verify safe.cert`,
 		Args: cobra.ExactArgs(1),
@@ -36,6 +38,10 @@ breaks a promise. It exits 0 if so, and 3 if not.`,
 				return exit(exitNo, fmt.Errorf("%s: %w. Make a new one with 'verdict check --certificate'", args[0], err))
 			} else if err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
+			}
+			scenario, _ := model.Parse(v.System.Name) // it is the name that a scenario gave itself
+			if _, missed := scenario.Witness(); len(missed) > 0 {
+				return exit(exitNo, fmt.Errorf("%s claims bounds that no run was found to reach: %s", args[0], strings.Join(missed, ", ")))
 			}
 			out := cmd.OutOrStdout()
 			fmt.Fprintf(out, "%s: the certificate holds, so no run within these bounds breaks a promise\n", v.System.Name)

@@ -66,6 +66,7 @@ type member struct {
 	records records
 	homes   paxos.HomesID
 	turns   paxos.Turns
+	floor   uint64
 	// decisions are those that its disk holds, or that it has told a client without recording them.
 	decisions [len(slotNames)]paxos.Proposal
 	// isBehind is what the disk shows, and admits whether the replica says so or has just caught up, and perhaps parked since.
@@ -85,6 +86,7 @@ func memberOf(each check.Node) any {
 		records:   n.disk.durable.records,
 		homes:     saved.Homes,
 		turns:     saved.Turns,
+		floor:     saved.Floor,
 		decisions: n.unrecorded,
 		spared:    n.spared,
 		isBehind:  max(saved.Standing, n.disk.durable.evidence) == replica.Behind || header.Term > 0 && !saved.Joined,

@@ -204,7 +204,7 @@ func (f facts) acceptsAreSafe() error {
 		}
 		mayVote := func(m *member, r *paxos.Record) bool {
 			superseded := low.ballot.Round == 0 && (low.ballot.Homes < m.homes || outdates(m.turns, low.ballot))
-			return !isLower(low.ballot, r.Promised) && !superseded
+			return !isLower(low.ballot, r.Promised) && !superseded && low.ballot.Round >= m.floor
 		}
 		backers := slices.DeleteFunc(f.backers(replica.Accepted, low, mayVote), func(s *speaker) bool { return s.fences(&low.speaker) })
 		if quorum := f.quorum(nil, backers); quorum != nil {

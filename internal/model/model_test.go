@@ -38,3 +38,15 @@ func TestTheFirstProposerIsTheHomeOfTheSlot(t *testing.T) {
 		}
 	}
 }
+
+func TestWentBackIsRefusedWhereTheHomeCannotDecideFirst(t *testing.T) {
+	const base = "replicas=3 proposers=2 put-back=2 went-back prompt stand-ins=2"
+	if _, err := model.Parse(base); err != nil {
+		t.Fatal(err)
+	}
+	for _, setting := range []string{"home-away", "floor", "conflict"} {
+		if _, err := model.Parse(base + " " + setting); err == nil {
+			t.Errorf("%q was accepted", setting)
+		}
+	}
+}

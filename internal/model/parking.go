@@ -55,6 +55,7 @@ func (g *group) parkLastNodes(nodes []*node, do func(id int, step func(*node) ch
 	var reached nodeSet
 	for _, n := range parked {
 		act(n.id, park)
+		g.parkings += once(n.replica.Parked())
 		if reached |= 1 << n.id; g.Resumed && n.id == g.Replicas-1 {
 			act(n.id, resume)
 		} else {

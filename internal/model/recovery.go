@@ -46,12 +46,9 @@ func (g *group) isRecovered(l replica.Incarnation) bool {
 	return g.Recovery && l.Term == recoveredTerm && l.Count == 1 && l.Boot <= mostOfEach
 }
 
-// oldDecisions returns what clients had been told before the recovery, and must be told after it.
-func (s *Scenario) oldDecisions() (decisions [len(slotNames)]paxos.Proposal) {
-	if s.WentBack {
-		decisions[0] = s.proposal(0, 0, 0)
-	}
-	if s.OldVotes {
+// oldDecisions returns what clients had been told before the search, and must be told after it.
+func (g *group) oldDecisions() (decisions [len(slotNames)]paxos.Proposal) {
+	if decisions[0] = g.decidedBefore; g.OldVotes {
 		decisions[0] = oldDecision
 	}
 	return decisions
@@ -91,11 +88,13 @@ func (p packet) survivorText() string {
 		markersText(", and is ", p.survivorMarkers())
 }
 
+const askSurvivors = "ask for the survivors' records"
+
 func (n *node) offerMerging(offer offer) {
 	if !n.replica.Recovering() {
 		return
 	}
-	offer("ask for the survivors' records", "", func(env *check.Env) {
+	offer(askSurvivors, "", func(env *check.Env) {
 		n.takeSurvivorPage(n.id, n.survivorPage())
 		for id := range n.group.Replicas {
 			if id != n.id {

@@ -106,6 +106,15 @@ func (p runPacket) String() string {
 // proposesInRuns reports whether a node's clients are served by runs.
 func (s *Scenario) proposesInRuns(id int) bool { return s.Runs && s.isHome(id) && s.mayPropose(id) }
 
+// runBudgets returns how many runs and how many single proposals let every proposer have its ballot. One home may have a second run.
+func (s *Scenario) runBudgets() (inRuns, single int) {
+	for id := range s.Replicas {
+		inRuns += once(s.proposesInRuns(id))
+		single += once(s.mayPropose(id) && !s.proposesInRuns(id))
+	}
+	return min(inRuns, s.Proposers) + once(s.Slots > 1) + once(s.Move), min(single, s.Proposers)
+}
+
 // offerRuns lets a home propose for its next few slots at once, and lets any node forget a run.
 func (n *node) offerRuns(offer offer) {
 	var slots []int

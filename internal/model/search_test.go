@@ -130,3 +130,11 @@ func TestAHalfDoneVoteIsSweptThoughEachProposerHasItsOwnRetries(t *testing.T) {
 func TestTwoSlotsNeedShareNoBatchIfEachWriteIsFlushedAtOnce(t *testing.T) {
 	checktest.Safe(t, model.Scenario{Replicas: 3, Proposers: 1, Slots: 2, Prompt: true, NoJoins: true}.System())
 }
+
+func TestTheLemmasKnowThatAFloorRejectsTheHomeBallot(t *testing.T) {
+	heavy.Skip(t)
+	s := model.Scenario{Replicas: 5, Proposers: 2, Retries: 1, Floor: true}
+	if report, err := search.Sample(t.Context(), s.System(), search.Options{Seed: 1, Runs: 20000}); err != nil || report.Outcome != check.Sampled {
+		t.Errorf("%v%v", report, err)
+	}
+}

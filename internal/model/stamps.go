@@ -270,6 +270,9 @@ func (g *group) witnessSnapshots(nodes []*node, steps [][]func(*node), do func(i
 			sent = append(sent, do(m.To, func(n *node) check.Effects { return check.Deliver(n, m) })...)
 		}
 	}
+	if record := nodes[0].disk.durable.records[0]; record.Decided {
+		g.decidedBefore = record.Proposal
+	}
 	way := map[bool]string{false: backAndReboot, true: backWithCounter}[g.Memory]
 	for id := range g.PutBack {
 		if g.Memory && id > 0 { // to resume is to repeat the formation, so this is left until that is complete
@@ -293,6 +296,8 @@ func (s *Scenario) validateStamps() error {
 	case s.PutBack == 0:
 	case s.WentBack && (!s.Prompt || s.Move || s.Rehome || s.PutBack > s.Replicas/2+1):
 		return errors.New("went-back needs prompt, and cannot go with move, rehome, or more than a bare majority")
+	case s.WentBack && (s.HomeAway || s.Floor || s.Conflict):
+		return errors.New("went-back begins with a decision in the home's ballot, so it cannot go with home-away, floor or conflict")
 	case s.PutBack >= s.Replicas:
 		return errors.New("put-back must leave a survivor")
 	case s.Crossing:

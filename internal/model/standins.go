@@ -33,13 +33,16 @@ func (s *Scenario) isProposer(id int) bool {
 
 func (s *Scenario) mayStandIn(id int) bool { return s.StandIns > 0 && s.rank(id) <= s.passable() }
 
-// offerTurns spends no budget, so that several nodes may begin the same turn. A node stops once it knows of enough.
-func (n *node) offerTurns(offer offer) {
-	known := 0
+func (n *node) turnsKnown() (known int) {
 	for _, count := range n.replica.Turns() {
 		known += int(count)
 	}
-	if known >= n.group.StandIns || !n.group.isHome(n.id) || !n.replica.Voting() {
+	return known
+}
+
+// offerTurns spends no budget, so that several nodes may begin the same turn. A node stops once it knows of enough.
+func (n *node) offerTurns(offer offer) {
+	if n.turnsKnown() >= n.group.StandIns || !n.group.isHome(n.id) || !n.replica.Voting() {
 		return
 	}
 	order := n.replica.Order(slotNames[0])

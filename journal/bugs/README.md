@@ -443,3 +443,6 @@ Found in release 0.2.0:
 - [Withdrawals and results were given up in a long outage](withdrawals-were-given-up.md)
 - [A suspended leader still held its term](a-suspended-leader-held-its-term.md)
 - [A Go client's handshakes starved its own renewals](handshakes-starved-renewals.md)
+- [Three proposers were proved safe with two](three-proposers-were-proved-with-two.md)
+- [The verifier rejected a summary that a wrong guess had left](the-verifier-rejected-a-stale-summary.md)
+- [The model blamed sound code under two mixes of flags](the-model-blamed-sound-code.md)

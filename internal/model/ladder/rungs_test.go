@@ -1,11 +1,15 @@
 package ladder
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/verdict-project/verdict/check"
+	costly "github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/model"
 )
 
@@ -137,5 +141,37 @@ func TestTheSummaryTellsProofsFromSamples(t *testing.T) {
 	}
 	if whole := (Plan{Whole: true}).Summary(result); !strings.Contains(summary.String(), "--whole-ladder") || whole.LeftOut != nil {
 		t.Errorf("only a plain check leaves something out:\n%v\n%v", summary, whole)
+	}
+}
+
+func TestEveryBoundOfEveryRungHasAWitness(t *testing.T) {
+	skipUnlessHeavy(t)
+	for _, r := range standard(true) {
+		if r.samples == 0 {
+			continue // a proof seeks its own
+		}
+		if _, missed := r.Witness(); len(missed) > 0 {
+			t.Errorf("%v: no run reaches %q", r.Scenario, missed)
+		}
+	}
+}
+
+func TestABoundWithoutAWitnessIsNoProofAndLeavesNoCertificate(t *testing.T) {
+	skipUnlessHeavy(t)
+	path := filepath.Join(t.TempDir(), "safe.cert")
+	goal := Scenario{Replicas: 3, Proposers: 1, Cancels: 2, Prompt: true, NoJoins: true} // there is only one request to cancel
+	result, err := Plan{Goal: &goal, Certificate: path, Budget: time.Hour, Searched: func(check.Report, int) {}}.Climb(t.Context())
+	if err != nil || result.Outcome != check.Vacuous || !slices.Equal(result.Missed, []string{"cancels: all 2"}) {
+		t.Errorf("%v%v", result.Report, err)
+	}
+	if _, err := os.Stat(path); err == nil {
+		t.Error("a certificate is left")
+	}
+}
+
+// skipUnlessHeavy also spares the race detector, since a witness is sought by one goroutine.
+func skipUnlessHeavy(t *testing.T) {
+	if costly.Skip(t); testing.Short() {
+		t.Skip("it is heavy on the processor")
 	}
 }

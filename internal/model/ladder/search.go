@@ -31,7 +31,26 @@ func MethodFor(s Scenario) Method {
 
 func (p Plan) isPlain() bool { return p.Goal == nil && !p.Whole }
 
+// search leaves a certificate only if the rung is safe. The bounds that a check reports need witnesses: those that were given, and
+// those of the ladder's proofs. The ladder's samples have theirs in a test.
 func (p Plan) search(ctx context.Context, r rung, last bool) (check.Report, error) {
+	report, err := p.run(ctx, r, last)
+	if proved := report.Outcome == check.Safe; err == nil && (proved && p.Goal == nil || last && (proved || report.Outcome == check.Sampled)) {
+		reached, missed := r.Witness()
+		report.Reached, report.Missed = append(report.Reached, reached...), append(report.Missed, missed...)
+		if proved && len(missed) > 0 {
+			report.Outcome = check.Vacuous
+		}
+	}
+	if last && p.Certificate != "" && (err != nil || report.Outcome != check.Safe) {
+		if written, _ := os.Lstat(p.Certificate); written != nil && written.Mode().IsRegular() {
+			err = errors.Join(err, os.Remove(p.Certificate))
+		}
+	}
+	return report, err
+}
+
+func (p Plan) run(ctx context.Context, r rung, last bool) (check.Report, error) {
 	opts, system := p.Options, r.System()
 	if p.isPlain() {
 		r.samples -= r.skipped
@@ -70,16 +89,11 @@ func (p Plan) prove(ctx context.Context, system *check.System, certificate io.Wr
 	return search.Merge(ctx, system, opts)
 }
 
-// certify leaves a certificate only if the system is safe.
 func (p Plan) certify(ctx context.Context, system *check.System) (check.Report, error) {
 	file, err := os.Create(p.Certificate)
 	if err != nil {
 		return check.Report{}, err
 	}
 	report, err := p.prove(ctx, system, file)
-	err = errors.Join(err, file.Close())
-	if written, _ := os.Lstat(p.Certificate); written != nil && written.Mode().IsRegular() && (err != nil || report.Outcome != check.Safe) {
-		err = errors.Join(err, os.Remove(p.Certificate))
-	}
-	return report, err
+	return report, errors.Join(err, file.Close())
 }
