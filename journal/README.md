@@ -166,6 +166,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [Closing the books in the whole cluster](closing-the-books.md) | Orders and receipts are slots of the control group; 690,283 decisions are sealed and counted in 1.35 s | Equal sums from a majority are the final count. |
 | [A second reading of sealing](a-second-reading-of-sealing.md) | A recovery gives every group the retirements of all, a full disk can retire, and `20270108` is a date only on request | A marker that travels with its group's disks survives a recovery. **Rivals won 36 of 100 retired slots.** |
 | [Backup and restore by tables](backup-by-tables.md) | A majority's records are merged without decoding, and restored with no ballot; buckets, encryption, and several copies of the command | Large requests can all be sent at once. |
+| [What the storage said, and what a backup is](what-the-storage-said.md) | Only repeated, positive answers count; names have a salt, and segments name their key and tables | Keeping segment 1 for ever; starting the whole run again |
 | [Continuous backup, and a restore that lets nobody in](continuous-backup.md) | Immutable segments 2 s behind, and a founding map that is closed; 3 million slots are restored a minute | A restore can record its progress by whole segments. |
 | [The feed of decisions](the-feed.md) | A cursor is one commit number for each node, and pushes bring 200 watchers a decision in 6 to 11 ms at p99 | To read each old vote again and again does no harm. |
 | [Sharing a cluster](sharing-a-cluster.md) | A flood over its rate is refused late, and then left unread: another tenant's p99 is 4 to 8 ms, not 70 | A late refusal will do for any flood. |

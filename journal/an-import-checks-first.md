@@ -23,17 +23,22 @@ Checking first is not enough: `void\n` doubled is valid JSON for another value. 
 | output | what the import does |
 |---|---|
 | `psql -At` or `-t`, of `row_to_json` or `json_build_object`; wrapped base64; a time as text | It imports them. |
-| `COPY` | It refuses a file in which halving the backslashes gives valid JSON in every line, and some line has a sign such as `\\n"` or `a\\\\b`. One `\"` or `\\w` anywhere proves that they are not doubled. |
+| `COPY` | It refuses any line in which halving the backslashes gives valid JSON, unless sound lines of the file show such names as its own. |
 | `bytea`, as `\x766f6964` | It refuses a field that looks so in all lines. |
 | `char(n)` | It refuses a field that has one length in all lines, and ends with a space in some. |
 | CSV, an aligned table, `json_agg`, a `timestamp` without a zone | It refuses. |
 
 The three guesses can refuse honest text, so `--verbatim-text` turns them off. At first they were wider, and a model-run test found that they refused `C:\\temp`, `CORP\\bob`,
-and one `\\x41` among other values. Then no backslash before a word was a sign, and `one\\ntwo` and `bytea` through `COPY` passed. Now only one after a capital or a colon is none, so a file of `COPY` whose only escapes are like `OK\\nthen` passes.
+and one `\\x41` among other values. Then no backslash before a word was a sign, and `one\\ntwo` and `bytea` through `COPY` passed. Now only one after a capital or a colon is none, so a file of `COPY` whose only escapes are like `OK\\nthen` passed.
+That was the wrong side to err on: a refusal costs a flag, and a wrong value is for ever. Such a line now passes only beside a line that cannot be doubled and has the same word before its backslash, as `CORP\\tom` beside `CORP\\worker`. A drive's letter needs any such line.
 
 They also refused real exports of 21d62ee and d01b7dfa, which have no header. Such a file is now known by a line that ends with a time in `Z`, which PostgreSQL does not print.
 An export of those releases in which no decision has a time has the very bytes of `row_to_json`, and may still need the flag.
-A file that joins the output of `COPY` with sound lines can still pass, and so can a pipe whose writer died at the end of a line.
+Output of `COPY` still passes if it is joined to such an export, or prints its times as one does.
+
+## Pipes
+
+A pipe whose writer died at the end of a line passed for whole. Input that is no regular file must now be all exports, or come with `--count`. A flag that only says "trust it" was not built, since it would be pasted into the very scripts that need the check.
 
 ## The other commands
 

@@ -539,3 +539,9 @@ The test now demands a refusal there, and goes on with a trim by the Go client. 
 ## A trim at the proxy, again
 
 `TestARequestForAChainIsRefusedUnlessItsMeaningIsClear` expected a node's `409` for a trim at the proxy too. The proxy now refuses every trim, so the test demands `403` there, and `409` at a node as before. This has had no second reader.
+
+## An import and key files
+
+`TestTextThatADatabaseMayHaveChangedNeedsAFlag` again demands that `C:\\temp` alone is refused, as it first did. Three more of its cases changed from passing to refused, and none the other way.
+`TestAWrongKeyIsRefusedAndNoPrivateOneIsShown` demanded that a private key after a space is refused. Such a file is now read, and the case has become a key with a space inside it.
+The test of `once` after an import gives its pipe `--count`.

@@ -39,14 +39,14 @@ new, and stay a second or two behind the cluster. It needs an administrator's ri
 ARCHIVE is a folder, or s3://BUCKET/PREFIX with AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID
 and AWS_SECRET_ACCESS_KEY. Its files never change, so rsync or cp may copy it at
 any moment. The command may be killed or lose power at any moment too: run it
-again, and it goes on. It waits out any outage of the cluster.
+again, and it goes on. It waits out any outage of the cluster or of S3.
 
 The files have the winners' keys, and keep the values of slots that are retired
 later: see docs/backup.md. 'verdict restore' makes a new cluster of them.
 
 Exit codes:
   0  stopped, or with --until-complete up to date
-  1  ARCHIVE is in use, damaged, full, or of another cluster; or the right is lacking
+  1  ARCHIVE is in use, damaged, full, of another cluster or key; or a right is lacking
   4  with --until-complete, stopped before that`,
 		Example: `  verdict backup /backups/verdict
   verdict backup --encrypt-to key.pub s3://backups/verdict
@@ -129,6 +129,7 @@ func (o *backupOptions) run(cmd *cobra.Command, dir string) error {
 	}
 	err = backup.Backup{
 		Folder: folder, Source: source, EncryptTo: keys, Share: o.share.Share, UntilComplete: o.once, Waiting: waiting,
+		Warn: func(what string) { cmd.PrintErrln("Warning:", what) },
 		Copied: func(decisions int) {
 			written.Add(float64(decisions))
 			total.Add(int64(decisions))

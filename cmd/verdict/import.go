@@ -19,6 +19,7 @@ import (
 type importOptions struct {
 	endpoints
 	yes, dryRun, verbatimText bool
+	count                     int
 	keys                      admin.Keys
 	wider                     admin.Wider
 	undated                   admin.UndatedNames
@@ -33,6 +34,7 @@ func newImportCommand() *cobra.Command {
 
 All the input is checked before anything is changed. It is refused if a line is
 bad, two lines give one slot different decisions, or an export was cut short.
+A pipe must carry a whole export, or come with --count, since its writer may die.
 Input of over 8 MiB is copied to TMPDIR meanwhile, and needs room there.
 
 Each line is proposed with its key and time, so a winner's retry wins here too.
@@ -65,9 +67,11 @@ Exit codes:
 	cmd.Flags().Int("skip", 0, "")
 	_ = cmd.Flags().MarkDeprecated("skip", "and has no effect: every line is checked against the cluster") // the flag exists
 	cmd.Flags().BoolVar(&o.dryRun, "dry-run", false, "check the input, and change nothing; this does not look for conflicts with the cluster's decisions")
+	// --count gains no speed, and has no default since only the source of the rows can count them. Give it when the import asks (journal/an-import-checks-first.md).
+	cmd.Flags().IntVar(&o.count, "count", 0, "refuse the input unless it has `N` decisions in all; needed for a pipe that carries no export")
 	// --verbatim-text accepts text that may have been changed by the database which printed it. It is off since such text would be
 	// decided for ever. Give it if the import asks, and the text is right (journal/an-import-checks-first.md).
-	cmd.Flags().BoolVar(&o.verbatimText, "verbatim-text", false, "accept text that looks doubled by COPY, padded by char(n), or like bytea in hex")
+	cmd.Flags().BoolVar(&o.verbatimText, "verbatim-text", false, "accept text that COPY may have doubled, or that looks padded by char(n) or like bytea in hex")
 	cmd.Flags().StringVar(&o.keys.Identity, "identity", "", "with TLS, the `NAME` of the identity that owns the keys of lines that name no owner")
 	cmd.Flags().BoolVar(&o.keys.Plain, "plain-keys", false, "the keys of lines that name no owner have none, so any identity may retry them")
 	cmd.Flags().BoolVar(&o.keys.Joined, "joined-keys", false, "the keys of lines that name no owner are IDENTITY:KEY, as in an export of disk format 4")
@@ -109,7 +113,15 @@ func (o *importOptions) run(cmd *cobra.Command, paths []string) error {
 			defer file.Close()
 			name = path
 		}
-		inputs = append(inputs, admin.Input{Name: name, Reader: &meteredFile{file: file, meter: meter}})
+		info, err := file.Stat()
+		if err != nil {
+			return err
+		}
+		inputs = append(inputs, admin.Input{Name: name, Reader: &meteredFile{file: file, meter: meter, size: info.Size()}, Stream: !info.Mode().IsRegular()})
+	}
+	var count *int
+	if cmd.Flags().Changed("count") {
+		count = &o.count
 	}
 	cluster, err := o.admin()
 	if err != nil {
@@ -120,8 +132,9 @@ func (o *importOptions) run(cmd *cobra.Command, paths []string) error {
 	proposed, conflicts, retired := 0, 0, 0
 	shut := shutOut{cluster: cluster, keys: o.keys}
 	checked, err = o.check(cmd.Context(), cluster, inputs, admin.Importer{
-		Send: shut.send,
-		Held: cluster.Held,
+		Count: count,
+		Send:  shut.send,
+		Held:  cluster.Held,
 		Apply: func(ctx context.Context, note admin.Note) error {
 			if shut.note(note); note.Retention != nil {
 				rules.Add(1)
@@ -227,15 +240,10 @@ func (o *importOptions) applyNote(ctx context.Context, cluster *admin.Client, no
 type meteredFile struct {
 	file       *os.File
 	meter      *meter
-	read, size int64
+	read, size int64 // a pipe has no size
 }
 
 func (f *meteredFile) Read(p []byte) (int, error) {
-	if f.read == 0 {
-		if info, err := f.file.Stat(); err == nil {
-			f.size = info.Size() // a pipe has none
-		}
-	}
 	n, err := f.file.Read(p)
 	f.read += int64(n)
 	f.meter.set(f.read, max(f.size, f.read+1), fmt.Sprintf("%d MiB checked", f.read>>20))

@@ -13,10 +13,8 @@ import (
 // dump looks at the lines of a file that are in no export, for the signs that a database has changed their text as it printed them.
 // Such lines are valid, and would be decided for ever with the wrong names, keys or values.
 type dump struct {
-	lines int
-	// escaped is the first line with a sign of doubling. singly is set by any line that cannot be the result of doubling each backslash.
-	escaped int
-	singly  bool
+	lines    int
+	doubling doubling
 	// exported is set by a line as the releases before 0.2.0 exported it, which wrote no header.
 	exported bool
 	columns  [len(dumpFields)]column
@@ -34,8 +32,11 @@ type column struct {
 
 var (
 	byteaText = regexp.MustCompile(`^\\x([0-9a-f]{2})*$`)
-	// doubled matches an escape that has been escaped again. A backslash after a drive, a domain or a quote, as in C:\temp, CORP\tom or \\nas, is no sign of that.
+	// doubled matches an escape that has been escaped again. A backslash after a drive, a domain or a quote, as in C:\temp, CORP\tom or \\nas, need not be that.
 	doubled = regexp.MustCompile(`[^"]\\{4}|\\{4}x([0-9a-f]{2})*"|\\\\(u00|[nrt][^a-z0-9._-])|[^A-Z:\\]\\\\[nrt]`)
+	// stem matches a string up to its first backslash, as CORP in CORP\tom.
+	stem  = regexp.MustCompile(`"[^"\\]*\\\\`)
+	drive = regexp.MustCompile(`^"[A-Za-z]:\\\\$`)
 	// exportedTime ends a line of an export. PostgreSQL gives a zone in digits.
 	exportedTime = regexp.MustCompile(`,"at":"[^"]+Z"}$`)
 )
@@ -48,11 +49,55 @@ func mayBeDoubled(text []byte) bool {
 	return 2*bytes.Count(halved, []byte(`\`)) == bytes.Count(text, []byte(`\`)) && jsontext.Value(halved).IsValid()
 }
 
-func (d *dump) add(l Line) {
-	if d.lines++; !d.singly && bytes.ContainsRune(l.Text, '\\') {
-		if d.singly = !mayBeDoubled(l.Text); doubled.Match(l.Text) {
-			setOnce(&d.escaped, l.Number)
+// doubling finds the lines that COPY may have doubled. Any line that would be valid with its backslashes halved is in doubt. One sound line
+// does not clear it, since files get joined. It is cleared only if it has no plain sign, and sound lines show such names as its own:
+// CORP\tom passes beside CORP\worker, and C:\temp beside any sound line.
+type doubling struct {
+	plain   int            // the first line that nothing can clear
+	doubted map[string]int // the first line in doubt for each stem
+	sound   map[string]bool
+}
+
+// maxStems bounds those two maps. It can only make more lines doubtful.
+const maxStems = 1 << 12
+
+func (d *doubling) add(l Line) {
+	if d.sound == nil {
+		d.doubted, d.sound = map[string]int{}, map[string]bool{}
+	}
+	isSound := !mayBeDoubled(l.Text)
+	if isSound {
+		d.sound[""] = true
+	} else if doubled.Match(l.Text) {
+		setOnce(&d.plain, l.Number)
+	}
+	for _, found := range stem.FindAll(l.Text, -1) {
+		switch name := string(drive.ReplaceAll(found, nil)); {
+		case isSound && len(d.sound) < maxStems:
+			d.sound[name] = true
+		case isSound || d.sound[name] || d.doubted[name] > 0:
+		case len(d.doubted) < maxStems:
+			d.doubted[name] = l.Number
+		default:
+			setOnce(&d.plain, l.Number)
 		}
+	}
+}
+
+// doubtful returns the first line that stays in doubt, or 0.
+func (d *doubling) doubtful() int {
+	first := d.plain
+	for name, line := range d.doubted {
+		if !d.sound[name] && (first == 0 || line < first) {
+			first = line
+		}
+	}
+	return first
+}
+
+func (d *dump) add(l Line) {
+	if d.lines++; bytes.ContainsRune(l.Text, '\\') {
+		d.doubling.add(l)
 	}
 	d.exported = d.exported || !l.fields.At.IsZero() && exportedTime.Match(l.Text)
 	for i, text := range [...]string{l.Slot, l.Key, l.Value} {
@@ -77,8 +122,8 @@ func (d *dump) check() error {
 	const otherwise = ". If the text is meant as it stands, give --verbatim-text"
 	if d.exported || d.lines == 0 {
 		return nil
-	} else if d.escaped > 0 && !d.singly {
-		return fmt.Errorf("line %d: every backslash in the input is doubled. %s%s", d.escaped, copyAdvice, otherwise)
+	} else if line := d.doubling.doubtful(); line > 0 {
+		return fmt.Errorf("line %d: every backslash in it is doubled, and it would be valid with single ones too. %s%s", line, copyAdvice, otherwise)
 	}
 	for i, c := range d.columns {
 		if c.hex == d.lines {

@@ -41,6 +41,8 @@ type Importer struct {
 	CheckNote     func(context.Context, Note) error
 	// VerbatimText accepts lines that look as if a database had changed them: see [dump].
 	VerbatimText bool
+	// Count, unless nil, is how many decisions all the inputs of [Importer.Check] must have. Only a Stream with lines outside any export needs it.
+	Count *int
 	// NameLogs, unless nil, is given the long logs of once, whose gaps the import then does not fill.
 	NameLogs func(context.Context, oncelog.LongLogs) error
 	// Held is needed without NameLogs, if the input may retire a slot such as NAME/once/17.

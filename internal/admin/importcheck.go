@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // No decision can be taken back. So an import reads all its input once, and changes nothing until that has passed every check.
@@ -17,6 +19,8 @@ import (
 type Input struct {
 	Name string
 	io.Reader
+	// Stream is set for a pipe or the like, which ends in the same way whether its writer has finished or died.
+	Stream bool
 }
 
 // Checked is an import that has passed its checks, and has changed nothing yet.
@@ -47,6 +51,9 @@ func (im Importer) Check(ctx context.Context, inputs ...Input) (_ *Checked, err 
 			return nil, fmt.Errorf("%s: %w", in.Name, err)
 		}
 	}
+	if im.Count != nil && *im.Count != c.Decisions {
+		return nil, fmt.Errorf("the input has %d decisions, and --count says %d, so it may have been cut short", c.Decisions, *im.Count)
+	}
 	place := func(position int) string {
 		i := len(starts) - 1
 		for starts[i] >= position {
@@ -61,6 +68,8 @@ func (im Importer) Check(ctx context.Context, inputs ...Input) (_ *Checked, err 
 	}
 	if c.copied, err = c.copy.finish(); err != nil {
 		return nil, err
+	} else if err := c.cutTrims(); err != nil {
+		return nil, err
 	}
 	closing, err := c.plan.closing()
 	if err == nil && im.CheckNote != nil {
@@ -69,8 +78,9 @@ func (im Importer) Check(ctx context.Context, inputs ...Input) (_ *Checked, err 
 	return c, err
 }
 
-func (c *Checked) read(ctx context.Context, from io.Reader, slots *rivals) error {
+func (c *Checked) read(ctx context.Context, from Input, slots *rivals) error {
 	var signs dump
+	unframed := 0 // the first such line
 	start := c.Lines
 	for l, err := range c.plan.decisions(from, 0) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
@@ -80,8 +90,10 @@ func (c *Checked) read(ctx context.Context, from io.Reader, slots *rivals) error
 				return fmt.Errorf("line %d: %w", l.Number, err)
 			}
 		}
-		if !l.exported && !c.VerbatimText {
-			signs.add(l)
+		if !l.exported {
+			if setOnce(&unframed, l.Number); !c.VerbatimText {
+				signs.add(l)
+			}
 		}
 		c.Lines, c.Decisions = start+l.Number, c.Decisions+1
 		_, err := fmt.Fprintf(&c.copy, "%d %s\n", c.Lines, l.toSend())
@@ -89,22 +101,55 @@ func (c *Checked) read(ctx context.Context, from io.Reader, slots *rivals) error
 			return err
 		}
 	}
+	if unframed > 0 && from.Stream && c.Count == nil {
+		return fmt.Errorf("line %d is in no export with a trailer, and a pipe ends in the same way if its writer dies. "+
+			"Write the lines to a file, check that their writer exits 0, and import that. Or give --count N, with the number of rows that their source has counted", unframed)
+	}
 	return signs.check()
 }
 
 // Load makes the changes. It returns how many lines are done with.
 func (c *Checked) Load(ctx context.Context) (done int, _ error) {
-	return c.load(ctx, c.plan, 0, func(yield func(numbered, error) bool) {
-		lines := bufio.NewReaderSize(io.NewSectionReader(c.copied, 0, c.copy.size), maxLine)
-		for range c.Decisions {
-			text, err := lines.ReadBytes('\n')
-			digits, text, _ := bytes.Cut(text, []byte(" "))
-			position, bad := strconv.Atoi(string(digits))
-			if !yield(numbered{position, text}, cmp.Or(err, bad)) {
-				return
-			}
+	return c.load(ctx, c.plan, 0, c.decisions)
+}
+
+// decisions reads the copy.
+func (c *Checked) decisions(yield func(numbered, error) bool) {
+	lines := bufio.NewReaderSize(io.NewSectionReader(c.copied, 0, c.copy.size), maxLine)
+	for range c.Decisions {
+		text, err := lines.ReadBytes('\n')
+		digits, text, _ := bytes.Cut(text, []byte(" "))
+		position, bad := strconv.Atoi(string(digits))
+		if !yield(numbered{position, text}, cmp.Or(err, bad)) {
+			return
 		}
-	})
+	}
+}
+
+// cutTrims holds the plan to the rule of [Trims]. It reads the copy, since a trim may follow its chain.
+func (c *Checked) cutTrims() error {
+	trims := TrimsAmong(c.plan.retired)
+	if len(trims) == 0 {
+		return nil
+	}
+	for l, err := range c.decisions {
+		var d Decision
+		if err == nil && bytes.Contains(l.text, []byte(`\u001fb`)) {
+			err = d.UnmarshalJSON(l.text)
+		}
+		if trims.Note(d.Slot); err != nil {
+			return err
+		}
+	}
+	var spans []stream.Span
+	for _, note := range c.plan.retirements {
+		spans = append(spans, *note.Retired)
+	}
+	c.plan.retirements = nil
+	for _, span := range trims.Cut(spans) {
+		c.plan.retirements = append(c.plan.retirements, Note{Retired: &span})
+	}
+	return nil
 }
 
 // Close frees the copy of the input.

@@ -60,9 +60,12 @@ func TestTextThatADatabaseMayHaveChangedNeedsAFlag(t *testing.T) {
 	}
 	exported := `{"verdict_export":"header"}` + "\n" + lines(`\\\\`, `\\x00`) + `{"verdict_export":"trailer","lines":2}`
 	for file, doubtful := range map[string]bool{
-		lines(`void\\n`): true, lines(`void\\n`, `\"`): false, lines(`CORP\\worker`, `void\\n`): false,
-		lines(`C:\\temp`, `CORP\\bob`, `CORP\\Frank`): false, lines(`C:\\temp`, `CORP\\r.lee`, `CORP\\bob`, `\\\\nas\\backup`): false,
-		lines(`one\\ntwo`, `One\\nTwo`): true, lines(`CORP\\\\bob`): true, lines(`\\u001b`): true,
+		lines(`C:\\temp`): true, lines(`C:\\temp`, `\"`): false, lines(`CORP\\worker`, `C:\\temp`): false,
+		lines(`void\\n`): true, lines(`void\\n`, `\"`): true, lines(`CORP\\worker`, `void\\n`): true,
+		lines(`OK\\nthen`, "void"): true, lines(`OK\\nthen`, `\"`): true, lines(`CORP\\worker`, `OK\\nthen`): true, lines(`a\\fb`): true,
+		lines(`C:\\temp`, `CORP\\bob`, `CORP\\Frank`): false, lines(`C:\\temp`, `CORP\\r.lee`, `CORP\\bob`, `\\\\nas\\backup`): true,
+		lines(`void\n`, `say \"retry\"`, `{\"note\":\"a\\nb\"}`, `\\d+`): false,
+		lines(`one\\ntwo`, `One\\nTwo`):                                  true, lines(`CORP\\\\bob`): true, lines(`\\u001b`): true,
 		lines(`one\\ntwo`): true, lines(`1\\t2`): true, lines(`\\\\x766f6964`): true, // the last is bytea through COPY
 		lines(`\\x`): true, lines(`\\xyz`): false, lines(`\\x766f6964`, `\\x00`): true, lines(`\\x41`, "void"): false,
 		headerless(`void\\n`, `\\\\`): false, headerless(`\\x41`, `\\x42`): false, headerless("void ", "retry"): false,
@@ -144,5 +147,42 @@ func TestSkippedLinesStillRetireAndSeal(t *testing.T) {
 	}.Import(t.Context(), strings.NewReader(file), 4)
 	if got := strings.Join(steps, " "); err != nil || got != "old/ 1 s/" {
 		t.Errorf("it did %s: %v", got, err)
+	}
+}
+
+func TestAPipeNeedsATrailerOrACount(t *testing.T) {
+	rows := goodLines(2, 1)
+	export := `{"verdict_export":"header"}` + "\n" + rows + `{"verdict_export":"trailer","lines":2}` + "\n"
+	for _, c := range []struct {
+		text   string
+		stream bool
+		count  *int
+		passes bool
+	}{{rows, false, nil, true}, {rows, true, nil, false}, {rows, true, new(2), true}, {rows, true, new(3), false}, {rows, false, new(0), false},
+		{export, true, nil, true}, {export + rows, true, nil, false}} {
+		checked, err := admin.Importer{Count: c.count}.Check(t.Context(), admin.Input{Reader: strings.NewReader(c.text), Stream: c.stream})
+		if err == nil {
+			checked.Close()
+		}
+		if c.passes != (err == nil) || err != nil && !strings.Contains(err.Error(), "--count") {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
+func TestATrimIsImportedOnlyUpToTheLastBatchOfTheInput(t *testing.T) {
+	const trim = `{"retired":{"prefix":"c\u001fb","before":"c\u001fb0000000000000005"}}`
+	for last, want := range map[string]string{"b0000000000000007": "5", "b0000000000000005": "5", "b0000000000000002": "2", "k" + strings.Repeat("0", 32): ""} {
+		bound := ""
+		importer := admin.Importer{Progress: func(int, int, admin.Imported) {}}
+		importer.Send = func(context.Context, []byte) (admin.Imported, error) { return admin.Imported{}, nil }
+		importer.Apply = func(_ context.Context, n admin.Note) error {
+			bound = strings.TrimLeft(n.Retired.Bound, "c\x1fb0")
+			return nil
+		}
+		file := fmt.Sprintf(`{"verdict_export":"header"}%[1]s{"slot":"c\u001f%s","value":"v","key":"chain"}%[1]s%[3]s%[1]s{"verdict_export":"trailer","lines":2}`, "\n", last, trim)
+		if err := checkAndLoad(t, importer, file); err != nil || bound != want {
+			t.Errorf("with the slot %s it trims before %q: %v", last, bound, err)
+		}
 	}
 }

@@ -15,8 +15,13 @@ import (
 )
 
 // Archive is a flat set of files. It may be used from many goroutines and processes at once.
+//
+// A failure of a bucket that proves nothing is a [PassingError].
 type Archive interface {
-	// List returns the files whose names begin with prefix, sorted by name.
+	// Prepare is a writer's first call. It makes durable what a killed writer has left. In a bucket, where only the names of
+	// their files keep writers apart, it returns an id that all writers get, and no other place has. In a folder it returns none.
+	Prepare(ctx context.Context) (id string, _ error)
+	// List returns the files whose names begin with prefix, sorted by name. Only Get can show that one is absent.
 	List(ctx context.Context, prefix string) ([]Object, error)
 	// Get opens a file. Its error is fs.ErrNotExist if there is none.
 	Get(ctx context.Context, name string) (io.ReadCloser, error)
@@ -47,9 +52,9 @@ func Open(location string) (Archive, error) {
 	return InFolder(vfs.Default, location), nil
 }
 
-// isName reports whether a file may have this name. Those that begin with a dot are this package's own.
+// isName reports whether a file may have this name. Those that begin with a dot or a tilde are this package's own.
 func isName(name string) bool {
-	return name != "" && name[0] != '.' && !strings.ContainsAny(name, `/\`)
+	return name != "" && name[0] != '.' && name[0] != '~' && !strings.ContainsAny(name, `/\`)
 }
 
 func checkName(name string) error {

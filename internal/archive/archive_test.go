@@ -177,6 +177,51 @@ func TestBucket(t *testing.T) {
 			}
 		})
 	}
+	t.Run("only the storage's repeated word shows that a file is absent", func(t *testing.T) {
+		mustPut(t, server.Open(t, "doubted"), "f", nil)
+		for _, fault := range []archivetest.Fault{archivetest.NoRoute, archivetest.NoSuchKey} {
+			with(t, func(r *http.Request) archivetest.Fault {
+				if strings.HasSuffix(r.URL.Path, "/f") {
+					return fault
+				}
+				return archivetest.None
+			})
+			if _, err := server.Open(t, "doubted").Get(t.Context(), "f"); !errors.As(err, new(archive.PassingError)) || errors.Is(err, fs.ErrNotExist) {
+				t.Errorf("fault %d: %v", fault, err)
+			}
+		}
+		with(t, func(*http.Request) archivetest.Fault { return archivetest.ListNothing })
+		reader, writer := server.Open(t, "doubted"), server.Open(t, "doubted")
+		mustPut(t, writer, "g", nil)
+		for _, a := range []archive.Archive{reader, writer} {
+			if all, err := a.List(t.Context(), ""); !errors.As(err, new(archive.PassingError)) {
+				t.Error("an empty listing was believed: ", all, err)
+			}
+		}
+	})
+	t.Run("a write that overlaps another is repeated, and proves nothing", func(t *testing.T) {
+		mustPut(t, server.Open(t, "overlap"), "f", nil)
+		var writes atomic.Int32
+		for _, otherwise := range []archivetest.Fault{archivetest.None, archivetest.IgnoreGuard} {
+			writes.Store(0)
+			with(t, func(r *http.Request) archivetest.Fault {
+				if r.Method == http.MethodPut && writes.Add(1)%2 == 1 {
+					return archivetest.Overlap
+				}
+				return otherwise
+			})
+			err := put(t.Context(), server.Open(t, "overlap"), fmt.Sprint(otherwise), nil)
+			if otherwise == archivetest.None && err != nil || otherwise != archivetest.None && !strings.Contains(fmt.Sprint(err), "ignores If-None-Match") {
+				t.Errorf("beside fault %d: %v", otherwise, err)
+			}
+		}
+	})
+	t.Run("an answer may come in chunks", func(t *testing.T) {
+		a := server.Open(t, "chunked")
+		mustPut(t, a, "f", noise(1, 100_000))
+		with(t, func(*http.Request) archivetest.Fault { return archivetest.Chunked })
+		mustHold(t, a, "f", noise(1, 100_000))
+	})
 	t.Run("a request that hangs is sent again", func(t *testing.T) {
 		defer func(limit time.Duration) { *archive.StallLimit = limit }(*archive.StallLimit)
 		*archive.StallLimit = 2 * time.Second

@@ -31,12 +31,19 @@ type folder struct {
 	made bool
 }
 
-// InFolder returns the archive in a folder, which the first Put makes. Until then List reports fs.ErrNotExist.
+// InFolder returns the archive in a folder, which the first Prepare or Put makes. Until then List reports fs.ErrNotExist.
 func InFolder(fs vfs.FS, dir string) Archive { return &folder{fs: fs, dir: dir} }
 
 func (f *folder) String() string { return f.dir }
 
 func (f *folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
+
+func (f *folder) Prepare(context.Context) (id string, _ error) {
+	if err := f.make(); err != nil {
+		return "", err
+	}
+	return "", vfs.SyncDir(f.fs, f.dir)
+}
 
 func (f *folder) List(_ context.Context, prefix string) (all []Object, _ error) {
 	names, err := f.fs.List(f.dir)

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bufio"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +20,8 @@ var ErrNoKey = errors.New("it is encrypted, and its private key was not given")
 
 // ageMagic begins every encrypted file.
 const ageMagic = "age-encryption.org/"
+
+const maxKeyFile = 16 << 20
 
 // Keys encrypt to public keys, and decrypt with private ones, in the format of the age tool. The zero value does neither.
 type Keys struct {
@@ -60,7 +63,28 @@ func parseFile[Key any](path string, parse func(io.Reader) ([]Key, error)) ([]Ke
 		return nil, err
 	}
 	defer file.Close()
-	return parse(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxKeyFile))
+	if err != nil {
+		return nil, err
+	}
+	var trimmed strings.Builder // a key that was pasted may have spaces beside it
+	for line := range strings.Lines(string(text)) {
+		trimmed.WriteString(strings.TrimSpace(line) + "\n")
+	}
+	return parse(strings.NewReader(trimmed.String()))
+}
+
+// Fingerprint stands for the set of public keys, and is empty without any.
+func (k Keys) Fingerprint() string {
+	if !k.Encrypts() {
+		return ""
+	}
+	var keys []string
+	for _, recipient := range k.recipients {
+		keys = append(keys, fmt.Sprint(recipient))
+	}
+	slices.Sort(keys)
+	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(strings.Join(slices.Compact(keys), "\n"))))
 }
 
 // Encrypts reports whether there is a public key.

@@ -54,7 +54,7 @@ func TestOnlyARecipientReadsAnEncryptedFile(t *testing.T) {
 		t.Fatal("the text shows")
 	}
 	utf16 := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder() // as PowerShell's > saves it
-	for _, text := range []string{first.String(), "\uFEFF# created today\r\n" + second.String() + "\r\n", must(utf16.String(first.String() + "\r\n"))} {
+	for _, text := range []string{first.String(), " " + first.String() + " \n \n", "\uFEFF# created today\r\n" + second.String() + "\r\n", must(utf16.String(first.String() + "\r\n"))} {
 		private := must(archive.ReadKeys(nil, []string{fileOf(t, text)}))
 		if got, err := decrypt(private, stored); err != nil || !bytes.Equal(got, data) {
 			t.Fatal(err)
@@ -87,7 +87,7 @@ func TestAWrongKeyIsRefusedAndNoPrivateOneIsShown(t *testing.T) {
 		"an empty file":                    {[]string{fileOf(t, "")}, nil},
 		"a private key in place of a file": {nil, []string{private}},
 		"a private key that is cut short":  {nil, []string{fileOf(t, private[:len(private)-1])}},
-		"a private key after a space":      {nil, []string{fileOf(t, " "+private)}},
+		"a private key with a space in it": {nil, []string{fileOf(t, private[:10]+" "+private[10:])}},
 		"a public key to decrypt with":     {nil, []string{fileOf(t, public)}},
 	} {
 		if _, err := archive.ReadKeys(c.recipients, c.identities); err == nil || strings.Contains(err.Error(), private[20:60]) {

@@ -11,9 +11,12 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/archive"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/vfs"
 )
 
@@ -42,16 +45,15 @@ func isDamage(err error) bool {
 type file struct {
 	io.ReadCloser
 	ctx     context.Context
-	folder  Folder
 	failure error
 }
 
 func (f Folder) open(ctx context.Context, name string) (*file, error) {
 	opened, err := f.Get(ctx, name)
 	if err != nil {
-		return nil, f.judge(ctx, err)
+		return nil, judge(ctx, err)
 	}
-	return &file{ReadCloser: opened, ctx: ctx, folder: f}, nil
+	return &file{ReadCloser: opened, ctx: ctx}, nil
 }
 
 func (f *file) Read(p []byte) (n int, err error) {
@@ -59,19 +61,41 @@ func (f *file) Read(p []byte) (n int, err error) {
 		n, err = f.ReadCloser.Read(p)
 	}
 	if err != nil && err != io.EOF {
-		f.failure = f.folder.judge(f.ctx, err)
+		f.failure = judge(f.ctx, err)
 		return n, f.failure
 	}
 	return n, err
 }
 
 // judge takes only a file that is gone for damage, or one that a disk cannot read.
-func (f Folder) judge(ctx context.Context, err error) error {
-	lacksHandles := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
-	if err == nil || ctx.Err() == nil && !lacksHandles && (errors.Is(err, fs.ErrNotExist) || !archive.IsS3(f.String())) {
+func judge(ctx context.Context, err error) error {
+	_, passing := errors.AsType[archive.PassingError](err)
+	if !passing && ctx.Err() == nil && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)) {
 		return err
 	}
 	return unreachableError{err}
+}
+
+// twice repeats a read that has found wrong bytes, which may have been changed on their way.
+func twice(read func() error) error {
+	if err := read(); !isDamage(err) || errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return read()
+}
+
+var errUnlisted = errors.New("the storage has it, and does not list it yet")
+
+// unlisted asks for a file that a listing lacks. Its error is fs.ErrNotExist only if the file is absent, and errUnlisted if it is there.
+func (f Folder) unlisted(ctx context.Context, name string) error {
+	file, err := f.open(ctx, name)
+	if err == nil {
+		file.Close()
+		err = unreachableError{archive.PassingError{Err: errUnlisted}}
+	} else if isDamage(err) && errors.Is(err, fs.ErrNotExist) {
+		err = fs.ErrNotExist
+	}
+	return fmt.Errorf("%s: %w", name, err)
 }
 
 func (f Folder) put(ctx context.Context, name string, fill func(io.Writer) error) error {
@@ -86,6 +110,36 @@ func (f Folder) put(ctx context.Context, name string, fill func(io.Writer) error
 func (f Folder) list(ctx context.Context) ([]segment, error) {
 	listed, err := f.List(ctx, "")
 	return segmentsAmong(listed), err
+}
+
+// gapListings is how many listings of a bucket must lack a segment, whose name nothing else tells.
+const gapListings = 4
+
+// listSurely is list, and asks again for the segments of any gap.
+func (f Folder) listSurely(ctx context.Context) ([]segment, error) {
+	all, err := f.list(ctx)
+	for times := 1; err == nil && times < gapListings && archive.IsS3(f.String()); times++ {
+		gaps, highest := gapsAmong(all)
+		if gaps == nil {
+			break
+		} else if !sleep.For(ctx, storagePause) {
+			return nil, ctx.Err()
+		}
+		all, err = f.list(ctx)
+		all = slices.DeleteFunc(all, func(s segment) bool { return s.first > highest }) // which may follow a newer gap
+	}
+	return all, err
+}
+
+// gapsAmong also returns the highest number of any segment.
+func gapsAmong(all []segment) (gaps []string, highest uint64) {
+	for _, s := range all {
+		if s.first > highest+1 {
+			gaps = append(gaps, fmt.Sprintf("segments %d to %d are missing", highest+1, s.first-1))
+		}
+		highest = max(highest, s.last)
+	}
+	return gaps, highest
 }
 
 func segmentsAmong(listed []archive.Object) (all []segment) {
@@ -120,12 +174,13 @@ type Report struct {
 	Damage []string `json:"damage,omitempty"`
 
 	sound     []segment
-	tables    []table // by group, with those that have a fault
+	tables    []table // by set and group, with those that have a fault
 	unopened  bool    // it is encrypted, and no key was given
 	unbroken  int     // so many of them follow each other from the first
 	broken    bool    // those are not the whole backup
 	mixed     bool    // some segments are of another backup
 	rules     []admin.Retention
+	trims     admin.Trims // once a restore has looked for their batches
 	conflicts []admin.Conflict
 	winners   map[string]admin.Decision // one decision of each owner, and a doubted one if there is any
 }
@@ -209,8 +264,9 @@ func (o *sorting) take(ctx context.Context, listed []segment) {
 			continue
 		}
 		o.chain = append(o.chain, whole)
-		for _, part := range parts { // one that cannot be read is not needed, and may just have been pruned
-			if o.sift(o.read(ctx, &part, nil)) != nil || whole.hasPart(&part) {
+		unread := o.readHeaders(ctx, parts)
+		for i, part := range parts { // one that cannot be read is not needed, and may just have been pruned
+			if o.sift(unread[i]) != nil || whole.hasPart(&part) {
 				continue
 			} else if fault := o.sift(o.check(&part)); fault != nil {
 				o.unsound = append(o.unsound, unsound{part, fault})
@@ -221,23 +277,33 @@ func (o *sorting) take(ctx context.Context, listed []segment) {
 	}
 }
 
+// readHeaders reads many at once, since a backup that may not delete keeps a part for each second.
+func (f Folder) readHeaders(ctx context.Context, parts []segment) []error {
+	errs := make([]error, len(parts))
+	var reading errgroup.Group
+	reading.SetLimit(tablesAtOnce())
+	for i := range parts {
+		reading.Go(func() error {
+			errs[i] = f.read(ctx, &parts[i], nil)
+			return nil
+		})
+	}
+	_ = reading.Wait() // errs has them
+	return errs
+}
+
 // survey takes a segment for sound if it passes check, which must read its header. With wholeTables it reads their data too.
 func (f Folder) survey(ctx context.Context, wholeTables bool, check func(*segment) error) (r Report, _ error) {
-	all, err := f.list(ctx)
+	all, err := f.listSurely(ctx)
 	if err != nil {
 		return r, err
 	}
-	found := sorting{Folder: f, check: check}
+	found := sorting{Folder: f, check: func(s *segment) error { return twice(func() error { return check(s) }) }}
 	if found.take(ctx, all); found.failure != nil {
 		return r, found.failure
 	}
-	var named uint64 // the highest number of any file
-	for _, s := range all {
-		if s.first > named+1 {
-			r.Damage = append(r.Damage, fmt.Sprintf("segments %d to %d are missing", named+1, s.first-1))
-		}
-		named = max(named, s.last)
-	}
+	var named uint64
+	r.Damage, named = gapsAmong(all)
 	for _, s := range slices.Backward(found.unsound) {
 		r.Damage = append(r.Damage, fmt.Sprintf("%s: %v", s.name(), s.fault))
 	}
@@ -273,27 +339,47 @@ func (f Folder) survey(ctx context.Context, wholeTables bool, check func(*segmen
 	return r, nil
 }
 
-// addTables follows the segments, so that it finds every table which one of those counts on.
-func (r *Report) addTables(ctx context.Context, f Folder, whole bool) (err error) {
-	if len(r.sound) == 0 {
-		return nil
-	}
-	first := r.sound[0]
-	if r.Encrypted, r.unopened = first.Encrypted, first.Encrypted && !f.Keys.Decrypts(); first.Tables.Groups == 0 {
-		return nil
-	} else if r.tables, err = f.findTables(ctx, first.Tables, whole); err != nil {
-		return err
-	}
-	owed := slices.ContainsFunc(r.sound, func(s segment) bool { return s.Tables == first.Tables && !s.Complete.IsZero() })
-	for _, t := range r.tables {
-		if t.fault == nil {
-			r.Tables, r.Bytes, r.Decisions = r.Tables+1, r.Bytes+t.Bytes, r.Decisions+t.Decisions
-		} else if owed || t.files != nil || !errors.Is(t.fault, fs.ErrNotExist) {
-			r.Damage = append(r.Damage, t.fault.Error())
-			r.Complete, r.Books, r.unbroken, r.broken = time.Time{}, time.Time{}, 0, true
+// addTables follows the segments, so that it finds every table which one of those counts on. Only mixed backups have several sets.
+func (r *Report) addTables(ctx context.Context, f Folder, whole bool) error {
+	seen := map[tableSet]bool{{}: true}
+	for _, s := range r.sound {
+		r.Encrypted = r.Encrypted || s.Encrypted
+		if r.unopened = r.Encrypted && !f.Keys.Decrypts(); seen[s.Tables] {
+			continue
+		}
+		seen[s.Tables] = true
+		if err := r.addSet(ctx, f, s.place, whole); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (r *Report) addSet(ctx context.Context, f Folder, of place, whole bool) error {
+	owed := slices.ContainsFunc(r.sound, func(s segment) bool { return s.Tables == of.Tables && !s.Complete.IsZero() })
+	tables, err := f.findTables(ctx, of.Tables, owed, whole)
+	if err != nil {
+		return err
+	}
+	damaged := func(why string) {
+		r.Damage = append(r.Damage, why)
+		r.Complete, r.Books, r.unbroken, r.broken = time.Time{}, time.Time{}, 0, true
+	}
+	for i := range tables {
+		if t := &tables[i]; t.fault == nil {
+			r.Tables, r.Bytes, r.Decisions = r.Tables+1, r.Bytes+t.Bytes, r.Decisions+t.Decisions
+		} else if owed || t.files != nil || !errors.Is(t.fault, fs.ErrNotExist) {
+			damaged(t.fault.Error())
+		}
+	}
+	sum := sumOfTables(tables)
+	if !slices.ContainsFunc(tables, isDamaged) && slices.ContainsFunc(r.sound, func(s segment) bool { return s.Tables == of.Tables && s.TableSum != "" && s.TableSum != sum }) {
+		damaged(errRewritten.Error())
+	}
+	if r.tables = append(r.tables, tables...); !whole {
+		return nil
+	}
+	return f.salvage(ctx, r.tables[len(r.tables)-len(tables):], of.Encrypted)
 }
 
 // add takes a sound segment, which may be of another backup than the one before it.

@@ -79,13 +79,28 @@ func (r Restore) newTableLoad(ctx context.Context, report Report, layout *topolo
 	for _, reached := range l.before {
 		l.done += reached.Decisions
 	}
-	if err == nil && l.unsure && len(l.lacking(l.before)) > 0 && slices.ContainsFunc(report.tables, isDamaged) {
+	if err == nil && l.unsure && len(l.lacking(l.before)) > 0 && !strings.Contains(layout.Restore.TablesWord(), l.accepted()) {
 		return nil, errUnrepeatable
 	}
 	return l, err
 }
 
 func isDamaged(t table) bool { return t.fault != nil }
+
+// damageWord is in the mark of a run that leaves out damaged pieces.
+const damageWord = "/damage-"
+
+// accepted stands for what this run leaves out, if anything. An interrupted run that left out the same has begun no load that this one will not repeat.
+func (l *tableLoad) accepted() string {
+	if !slices.ContainsFunc(l.report.tables, isDamaged) {
+		return ""
+	}
+	sum := sha256.New()
+	for _, t := range l.report.tables {
+		sum.Write(fmt.Appendln(nil, isDamaged(t), t.salvaged))
+	}
+	return fmt.Sprintf("%s%.8x", damageWord, sum.Sum(nil))
+}
 
 // atRest follows the subject once a run has stopped at damage, with every load that was ever begun at a majority.
 const atRest = "at-rest"
@@ -97,7 +112,7 @@ func isLoading(layout *topology.Map) bool {
 // mark returns the beginning of the word in [topology.Restore.Loaded] that lets the cluster take tables. It stands for all that decides which slots
 // are left out, since another copy of the command must leave out none whose retirement the first has not applied.
 func (l *tableLoad) mark() string {
-	all := join(l.report.sound)
+	all := l.report.restored()
 	all.Sealed = nil
 	text, _ := json.Marshal([]any{l.name, all.additions, l.doubt, l.Share.Among > 1}) // it was read from JSON
 	return fmt.Sprintf("%s%.8x", l.subject, sha256.Sum256(text))
@@ -107,7 +122,7 @@ func (l *tableLoad) mark() string {
 var (
 	errOtherTables = errors.New("nothing was loaded, since an earlier run has loaded a part of other tables, or with another --undated-names: " +
 		"finish that one, or restore into a new cluster")
-	errUnrepeatable = fmt.Errorf("%w, and an earlier run was interrupted as it loaded tables, so nothing was loaded. "+
+	errUnrepeatable = fmt.Errorf("%w, and an earlier run was interrupted as it loaded tables that may have had less damage, so nothing was loaded. "+
 		"Copy those files again, or give --accept-damage for a new cluster", ErrDamaged)
 )
 
@@ -139,7 +154,7 @@ func (l *tableLoad) own() []uint32 {
 
 // run loads this copy's share, or a part if it finds damage. Unless it fails, each of its loads has reached a majority.
 func (l *tableLoad) run(ctx context.Context) error {
-	count := uint32(new(big.Int).GCD(nil, nil, big.NewInt(int64(len(l.report.tables))), big.NewInt(int64(len(l.layout.Groups)))).Uint64())
+	count := uint32(new(big.Int).GCD(nil, nil, big.NewInt(int64(l.report.tables[0].Tables.Groups)), big.NewInt(int64(len(l.layout.Groups)))).Uint64())
 	lanes := make([]lane, count)
 	for _, group := range l.own() {
 		lanes[group%count].groups = append(lanes[group%count].groups, group)
@@ -300,7 +315,7 @@ func (la lane) merge(ctx context.Context, visit func(*codec.Sorted) error) (err 
 		case !isDamage(fault):
 			return fault
 		case r.table.fault == nil:
-			return fmt.Errorf("%w: %w. Copy that file again. If no copy has it, --accept-damage restores all else", ErrDamaged, fault)
+			return foundLate(fault)
 		}
 		return nil
 	}
@@ -316,9 +331,15 @@ func (la lane) merge(ctx context.Context, visit func(*codec.Sorted) error) (err 
 			return err
 		}
 	}
+	mixed, last := len(la.report.tables) > la.tables[0].Tables.Groups, "" // each of two backups may have a slot
 	for heap.Init(&readers); len(readers) > 0 && err == nil; {
 		least := readers[0]
-		if err = visit(&least.Sorted); !least.next() {
+		if !mixed {
+			err = visit(&least.Sorted)
+		} else if least.Slot != last {
+			last, err = strings.Clone(least.Slot), visit(&least.Sorted)
+		}
+		if !least.next() {
 			heap.Pop(&readers)
 			err = cmp.Or(err, end(least))
 		} else if len(readers) > 1 {
@@ -350,6 +371,9 @@ func (r Restore) Help(ctx context.Context) error {
 	}
 	report, err := r.accept(r.Status(ctx))
 	if err != nil {
+		return err
+	}
+	if report.trims, err = r.findTrims(ctx, report); err != nil {
 		return err
 	}
 	l, err := r.newTableLoad(ctx, report, layout)

@@ -33,7 +33,7 @@ func pieceSum(where string, sealed []byte) uint64 {
 	return xxhash.Sum64(sealed) ^ xxhash.Sum64String(where)
 }
 
-// readPiece returns the next piece as it is stored, in the memory of buffer if it fits, or io.EOF. After errBadPiece the next may be sound.
+// readPiece returns the next piece as it is stored, in the memory of buffer if it fits, or io.EOF.
 func readPiece(from io.Reader, where string, buffer []byte) ([]byte, error) {
 	var head [pieceHeadBytes]byte
 	if _, err := io.ReadFull(from, head[:]); err != nil {

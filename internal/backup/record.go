@@ -21,6 +21,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/feed"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -79,7 +80,7 @@ func Of(ctx context.Context, cluster *admin.Client, watch func(context.Context, 
 type Backup struct {
 	Folder
 	Source
-	// EncryptTo, if it has a public key, must have one in every run on the folder.
+	// EncryptTo, if it has a public key, must be the same in every run on the folder.
 	EncryptTo archive.Keys
 	Share     Share
 	// UntilComplete ends the run once the folder has all that was decided and sealed before it began.
@@ -90,6 +91,8 @@ type Backup struct {
 	Copied func(decisions int)
 	// Waiting is told why the backup falls behind. It is called on several goroutines.
 	Waiting func(why string)
+	// Warn, unless nil, is told what an operator should know, and does not hold the backup up.
+	Warn func(what string)
 }
 
 // Lock makes the folder if there is none, and keeps any other backup out of it. Without that, as in a bucket, the first of two
@@ -107,26 +110,62 @@ func Lock(dir string) (unlock func(), err error) {
 // ErrStopped is the end of a run that was to go on UntilComplete.
 var ErrStopped = errors.New("stopped before the backup was complete")
 
+// lateWrites is how long the last segments of a killed run may take to arrive, and to be listed.
+const lateWrites = 10 * time.Second
+
 // Run backs up until ctx ends. A later Share ends once its tables are written.
 func (b Backup) Run(ctx context.Context) error {
-	if b.Keys = (archive.Keys{}); b.Share.Index > 0 {
-		err := b.help(ctx)
-		if err != nil && ctx.Err() != nil {
-			return ErrStopped
-		}
-		return err
+	b.Keys = archive.Keys{}
+	p := &patience{forEver: !b.UntilComplete, waiting: b.Waiting}
+	if err := p.try(ctx, func() error { _, err := b.Prepare(ctx); return err }); err != nil {
+		return b.unlessStopped(ctx, err)
+	} else if b.Share.Index > 0 {
+		return b.unlessStopped(ctx, p.try(ctx, func() error { return b.help(ctx) }))
 	}
+	for since := (time.Time{}); ; {
+		var w *writer
+		err := p.try(ctx, func() (err error) { w, err = openWriter(ctx, b.Folder, b.Cluster, b.EncryptTo); return err })
+		if err != nil {
+			return b.unlessStopped(ctx, err)
+		}
+		w.patience = p
+		if err = b.record(ctx, w); since.IsZero() {
+			since = time.Now()
+		}
+		if !errors.Is(err, errInUse) || w.appended || time.Since(since) > lateWrites || !sleep.For(ctx, storagePause) {
+			return err
+		}
+	}
+}
+
+// unlessStopped is the end of a run that has written no segment.
+func (b Backup) unlessStopped(ctx context.Context, err error) error {
+	if err == nil || ctx.Err() == nil {
+		return err
+	} else if b.UntilComplete || b.Share.Index > 0 {
+		return ErrStopped
+	}
+	return nil
+}
+
+func (b Backup) record(ctx context.Context, w *writer) error {
 	writing, stopWriting := outlasting(ctx)
 	defer stopWriting()
-	w, err := openWriter(ctx, b.Folder, b.Cluster, b.EncryptTo)
-	if err != nil {
-		return err
+	prune := func() error {
+		err := w.prune(writing, time.Now().Add(-keepParts))
+		if errors.Is(err, ErrDamaged) {
+			return err
+		}
+		b.keptFiles(writing, err)
+		return nil
 	}
-	prune := func() error { return w.prune(writing, time.Now().Add(-keepParts)) }
 	if err := prune(); err != nil { // first, since the disk may be full
 		return err
 	}
 	held := join(w.chain)
+	if held.Encrypted && held.Key == "" && b.Warn != nil {
+		b.Warn("release 0.4.0 did not record the public key of this backup. If the key has changed, a restore needs the old private key too: check with 'verdict backup verify --identity'")
+	}
 	r := &recorder{Backup: b, writer: w, writing: writing, begun: make(chan struct{}), sealed: setOf(held.Sealed), ordered: setOf(held.Ordered), cursor: held.Cursor, pending: header{place: held.place}}
 	if len(w.chain) > 0 {
 		close(r.begun)
@@ -169,7 +208,7 @@ func (b Backup) Run(ctx context.Context) error {
 			return prune()
 		})
 	})
-	err = all.Wait()
+	err := all.Wait()
 	r.writing, stopWriting = outlasting(ctx) // anew, since a slow read may have used up that time
 	defer stopWriting()
 	if err := cmp.Or(err, r.flush()); err != nil {
@@ -177,7 +216,7 @@ func (b Backup) Run(ctx context.Context) error {
 	} else if b.UntilComplete && !r.caughtUp {
 		return ErrStopped
 	}
-	return cmp.Or(w.merge(ctx, r.writing), w.audit(r.writing)) // a short run has had no time to merge
+	return cmp.Or(w.merge(ctx, r.writing), w.patience.try(r.writing, func() error { return w.audit(r.writing) })) // a short run has had no time to merge
 }
 
 // outlasting returns a context that ends lastWrites after ctx, or after the call if that is later.
@@ -196,7 +235,8 @@ func (r *recorder) addTables(ctx context.Context, set tableSet) error {
 	if ctx.Err() != nil || r.tabled.Load() {
 		return nil
 	}
-	tables, err := r.completeTables(ctx, set)
+	var tables []table
+	err := r.writer.patience.try(ctx, func() (err error) { tables, err = r.completeTables(ctx, set); return err })
 	if ctx.Err() != nil {
 		return nil
 	} else if err == nil {

@@ -80,12 +80,16 @@ func (r Restore) run(ctx context.Context) (state topology.Restore, _ error) {
 	if r.AcceptDamage {
 		state.Loaded = withWord(state.Loaded, checkedWord, "")
 	}
-	report, err := r.accept(r.verify(ctx, r.AcceptDamage, r.checkedBy(state.Loaded)))
+	wholeTables := r.AcceptDamage || strings.Contains(layout.Restore.TablesWord(), damageWord) // so that a run without the flag leaves that word alone
+	report, err := r.accept(r.verify(ctx, wholeTables, r.checkedBy(state.Loaded)))
 	if err != nil {
 		return state, err
 	}
 	state.Source = report.Cluster
 	if err := layout.Restore.CheckNext(state); err != nil {
+		return state, err
+	}
+	if report.trims, err = r.findTrims(ctx, report); err != nil {
 		return state, err
 	}
 	for _, note := range report.notes() {
@@ -203,7 +207,7 @@ func (r Restore) keys(all header) admin.Keys {
 
 // omitted returns the test for the slots whose decisions are not to be loaded.
 func (r Restore) omitted(report Report) func(slot string) bool {
-	all := join(report.sound)
+	all := report.restored()
 	retired, doubts := all.retiredNames(), all.doubts()
 	return func(slot string) bool {
 		return retired(slot) || slices.Contains(report.Conflicts, slot) || r.Undated == admin.RetireUndated && doubts != nil && doubts(slot) != nil
@@ -382,7 +386,7 @@ func (l *loading) loadTables(ctx context.Context, logs oncelog.LongLogs, kept fu
 	if len(t.lacking(t.before)) > 0 {
 		run := rand.Text()[:8]
 		period := "@" + cmp.Or(l.state.TablesPeriod(), run)
-		if err := l.save(ctx, topology.LoadingTables, t.mark()+"/"+run+period); err != nil {
+		if err := l.save(ctx, topology.LoadingTables, t.mark()+t.accepted()+"/"+run+period); err != nil {
 			return err
 		} else if err := t.run(ctx); err != nil {
 			return err
@@ -426,7 +430,7 @@ var errChanged = fmt.Errorf("%w, and has changed since it was verified", ErrDama
 
 // notes leaves out a seal that follows any damage, since decisions under it may be missing.
 func (r Report) notes() (notes []admin.Note) {
-	for _, span := range join(r.sound).Retired {
+	for _, span := range r.restored().Retired {
 		notes = append(notes, admin.Note{Retired: &span})
 	}
 	for _, span := range join(r.sound[:r.unbroken]).Sealed {

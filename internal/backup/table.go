@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"compress/gzip"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -59,6 +60,9 @@ type table struct {
 	summary summary          // empty without the private key
 	files   []archive.Object // the index and the data, as they were listed
 	fault   error
+	indexed bool // the index is sound
+	// salvaged is a hash of the slots that can be read despite the fault.
+	salvaged uint64
 }
 
 // summary is what a restore would otherwise have to read the whole table for.
@@ -86,9 +90,20 @@ func (w winner) decision(owner string) admin.Decision {
 // tablesAtOnce keeps every core at work while some tables wait for a node or for the storage.
 func tablesAtOnce() int { return min(4*runtime.GOMAXPROCS(0), 64) }
 
+var errRewritten = errors.New("a table has been read anew since the backup was complete, and may lack decisions")
+
+// sumOfTables stands for the contents of tables, since the name of their data is random.
+func sumOfTables(tables []table) string {
+	sum := sha256.New()
+	for i := range tables {
+		sum.Write([]byte(tables[i].Data + "\n"))
+	}
+	return sumOf(sum)
+}
+
 // findTables reads the index of each group, and compares the size of its data. With whole, it checks the data too.
-// A table that is missing or unsound has a fault.
-func (f Folder) findTables(ctx context.Context, set tableSet, whole bool) ([]table, error) {
+// A table that is missing or unsound has a fault. Unless they are owed, one that is not listed is taken for missing.
+func (f Folder) findTables(ctx context.Context, set tableSet, owed, whole bool) ([]table, error) {
 	listed, err := f.List(ctx, set.prefix())
 	if err != nil {
 		return nil, err
@@ -99,8 +114,8 @@ func (f Folder) findTables(ctx context.Context, set tableSet, whole bool) ([]tab
 	for group := range uint32(set.Groups) {
 		reading.Go(func() error {
 			t := &tables[group]
-			if t.fault = f.readIndex(ctx, set, group, listed, t); t.fault == nil && whole {
-				t.fault = f.scan(ctx, t, func(admin.Decision) error { return nil })
+			if _, t.fault = lookUp(listed, set.indexName(group)); t.fault == nil || owed {
+				t.fault = twice(func() error { return f.readTable(ctx, set, group, listed, whole, t) })
 			}
 			if t.Tables, t.Group = set, group; !isDamage(t.fault) {
 				return t.fault
@@ -109,6 +124,22 @@ func (f Folder) findTables(ctx context.Context, set tableSet, whole bool) ([]tab
 		})
 	}
 	return tables, reading.Wait()
+}
+
+func (f Folder) readTable(ctx context.Context, set tableSet, group uint32, listed []archive.Object, whole bool, into *table) error {
+	into.fault = nil
+	if err := f.readIndex(ctx, set, group, listed, into); err != nil || !whole {
+		return err
+	}
+	return f.scan(ctx, into, func(admin.Decision) error { return nil })
+}
+
+// find is lookUp for a file that should be there.
+func (f Folder) find(ctx context.Context, listed []archive.Object, name string) (archive.Object, error) {
+	if found, err := lookUp(listed, name); err == nil {
+		return found, nil
+	}
+	return archive.Object{}, f.unlisted(ctx, name)
 }
 
 func lookUp(listed []archive.Object, name string) (archive.Object, error) {
@@ -120,7 +151,7 @@ func lookUp(listed []archive.Object, name string) (archive.Object, error) {
 }
 
 func (f Folder) readIndex(ctx context.Context, set tableSet, group uint32, listed []archive.Object, into *table) error {
-	index, err := lookUp(listed, set.indexName(group))
+	index, err := f.find(ctx, listed, set.indexName(group))
 	if err != nil {
 		return err
 	}
@@ -137,10 +168,11 @@ func (f Folder) readIndex(ctx context.Context, set tableSet, group uint32, liste
 			return fmt.Errorf("%s: %w", index.Name, err)
 		}
 	}
+	t.indexed = true
 	if *into = t; t.Data == "" {
 		return nil
 	}
-	data, err := lookUp(listed, t.Data)
+	data, err := f.find(ctx, listed, t.Data)
 	if into.files = append(t.files, data); err == nil && data.Size != t.Bytes {
 		return fmt.Errorf("%s: %w", t.Data, errChecksum)
 	}
@@ -170,11 +202,12 @@ type tableReader struct {
 	folder Folder
 	table  *table
 	file   *file
-	in     *bufio.Reader
+	in     io.Reader
 	zstd   *zstd.Decoder
 
 	pieces, decisions int
 	stored, entries   []byte
+	ahead             []byte // of nextSoundPiece
 	// err is the first fault. A reader of a table that is known to be damaged goes on past unsound pieces.
 	err error
 }
@@ -208,7 +241,7 @@ func (r *tableReader) next() bool {
 			return false
 		}
 		err := cmp.Or(r.Finish(), r.nextPiece())
-		if err == nil || errors.Is(err, errBadPiece) && r.table.fault != nil {
+		if err == nil {
 			continue
 		} else if r.in, r.Sorted = nil, (codec.Sorted{}); err != io.EOF {
 			r.err = err
@@ -223,8 +256,12 @@ func (r *tableReader) next() bool {
 func (r *tableReader) opens() bool { return !r.table.Encrypted || r.folder.Keys.Decrypts() }
 
 func (r *tableReader) nextPiece() (err error) {
-	r.pieces++
-	if r.stored, err = readPiece(r.in, fmt.Sprint(r.table.Data, r.pieces), r.stored); err != nil || !r.opens() {
+	if r.pieces++; r.table.fault != nil {
+		r.stored, err = r.nextSoundPiece()
+	} else {
+		r.stored, err = readPiece(r.in, fmt.Sprint(r.table.Data, r.pieces), r.stored)
+	}
+	if err != nil || !r.opens() {
 		return err
 	}
 	packed, err := r.folder.decrypt(r.table.Encrypted, r.stored)

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
@@ -188,7 +189,9 @@ func (p *Plan) write(w *writer, disk Disk, layout *topology.Map, self replica.No
 // on those promises, it is Sealed, and every replica takes that marker before it votes.
 func (p *Plan) markersOf(layout *topology.Map, group uint32, begins replica.Recovery) *seal.Markers {
 	here := func(spans []stream.Span, stage seal.Stage) *seal.Markers {
-		return stream.SetOf(spansOf(layout, group, spans), stage)
+		// The plan brings no batch, so it trims no chain in its own group. A survivor that has the trim passes it on.
+		trims := admin.TrimsAmong(slices.DeleteFunc(slices.Clone(spans), func(s stream.Span) bool { return layout.GroupOf(s.Bound) != group }))
+		return stream.SetOf(trims.Cut(spansOf(layout, group, spans)), stage)
 	}
 	everywhere, loose := p.retirementsOf(group)
 	switch retired := here(everywhere, seal.Retired); {

@@ -41,3 +41,24 @@ func TestAGroupThatHasLostAllItsDisksGetsTheMarkersOfTheOthers(t *testing.T) {
 		must(t, s.Close())
 	}
 }
+
+func TestAChainWhoseGroupIsLostIsNotLeftWithOnlyItsTrim(t *testing.T) {
+	const kept = "invoices\x1fb0000000000000009"
+	layout, _, err := topology.New([]topology.Node{{Name: "a", Address: "a:1"}, {Name: "b", Address: "b:1"}, {Name: "c", Address: "c:1"}}, 2)
+	must(t, err)
+	m, own := &machine{t, layout, pebblefs.NewMem(), t.TempDir()}, layout.GroupOf(kept)
+	s, err := m.open(layout)
+	must(t, err)
+	batch := replica.Batch{Header: &replica.Header{Joined: true, Epoch: replica.Epoch{{Holder: 1}, {Holder: 2}, {Holder: 3}}}}
+	batch.Markers = batch.Markers.With(seal.Marker{Span: seal.Before("invoices\x1fb", kept), Stage: seal.Retired})
+	must(t, errors.Join(s.Commit([]store.Update{{Group: s.Group(1 - own), Batch: batch}}), s.Close()))
+
+	plan, next := m.plan()
+	must(t, m.apply(plan))
+	s, err = m.open(next)
+	must(t, err)
+	if got := s.Group(own).Markers(); got.Len() > 0 {
+		t.Errorf("the chain's group has no batch, and %v", got.List())
+	}
+	must(t, s.Close())
+}

@@ -446,3 +446,12 @@ Found in release 0.2.0:
 - [Three proposers were proved safe with two](three-proposers-were-proved-with-two.md)
 - [The verifier rejected a summary that a wrong guess had left](the-verifier-rejected-a-stale-summary.md)
 - [The model blamed sound code under two mixes of flags](the-model-blamed-sound-code.md)
+- [An empty listing began a second backup over the first](empty-listing-began-a-second-backup.md)
+- [Any refusal of S3 passed for a missing or an existing file](any-answer-of-s3-was-final.md)
+- [A backup stopped for good where it could not delete](backup-needed-to-delete.md)
+- [A later share rewrote a lost table, and hid the loss](share-rewrote-a-lost-table.md)
+- [A backup took another public key in silence](backup-took-another-key.md)
+- [The manual's rsync ruined the copy of a new backup](two-backups-had-one-name.md)
+- [`--accept-damage` dropped sound data, and could not be interrupted](accept-damage-dropped-sound-data.md)
+- [A trim without the entries that it kept killed a chain](trim-outran-its-chain.md)
+- [An import took doubled text, and half a pipe](import-took-doubled-text-and-dead-pipes.md)

@@ -138,7 +138,7 @@ func TestAnImportLeavesNoGapThatOnceCannotReadPast(t *testing.T) {
 			if skip > 0 {
 				d.begin("propose", patience, fmt.Sprint(job, "/once/", kept[0]), string(at(kept[0]).value()), "k").result().is(t, "won")
 			}
-			importing := commandWith(c.settings(c.credential("client-restorer.pem")), localtest.Binary(t), "import", "--skip", strconv.Itoa(skip), "-")
+			importing := commandWith(c.settings(c.credential("client-restorer.pem")), localtest.Binary(t), "import", "--skip", strconv.Itoa(skip), "--count", strconv.Itoa(len(kept)), "-")
 			importing.Stdin = strings.NewReader(file.String())
 			if said, err := importing.CombinedOutput(); err != nil {
 				t.Fatalf("%v: %s", err, said)

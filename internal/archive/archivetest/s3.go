@@ -44,6 +44,11 @@ const (
 	Slow              // the request waits for 200 ms
 	Hang              // nothing happens until the caller gives up
 	IgnoreGuard       // a write to a name that is taken is confirmed, as by a server that knows no If-None-Match
+	NoRoute           // a gateway's own 404
+	NoSuchKey         // the 404 of S3, whatever the server has
+	Overlap           // 409, as for a request that overlaps another
+	ListNothing       // a listing is empty, as while SeaweedFS stops
+	Chunked           // the answer has no Content-Length
 )
 
 // Server is SeaweedFS on loopback.
@@ -114,6 +119,25 @@ func (s *Server) proxy(to *url.URL) http.HandlerFunc {
 		case Refuse:
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return
+		case NoRoute:
+			http.NotFound(w, r)
+			return
+		case NoSuchKey:
+			http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
+			return
+		case Overlap:
+			http.Error(w, "<Error><Code>ConditionalRequestConflict</Code></Error>", http.StatusConflict)
+			return
+		case ListNothing:
+			if r.URL.Query().Has("list-type") {
+				fmt.Fprint(w, "<ListBucketResult></ListBucketResult>")
+				return
+			}
+		case Chunked:
+			pass.ModifyResponse = func(a *http.Response) error {
+				a.Header.Del("Content-Length")
+				return nil
+			}
 		case CutRequest:
 			r.Body = &cut{r.Body, r.ContentLength / 2}
 		case CutAnswer:

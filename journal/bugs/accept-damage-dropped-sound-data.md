@@ -1,0 +1,13 @@
+# `--accept-damage` dropped sound data, and could not be interrupted
+
+**Found by:** a model-run test of backups.
+
+**How it showed.** One bad bit in an index cost the whole table, and one in the length of a piece cost all later pieces. After a kill, every further run exited 3.
+
+**Cause.** Only the index named the data. A run did not record what it left out, so the next could not know that it would repeat every load.
+
+**Fix.** The data is found by its name, and each sound piece by its checksum. The cluster's map has a hash of what is left out, and a run with the same hash goes on. A damaged segment is still left out whole.
+
+**Test.** `TestAcceptedDamageCostsOnlyThePiecesThatAreDamaged`, `TestAnInterruptedRestoreOfTheSameDamageGoesOn`.
+
+**Cost.** A damaged table is read twice more.
