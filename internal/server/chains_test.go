@@ -31,3 +31,15 @@ func TestNothingOfAChainIsProposedWhileANodeMaySendItToAnotherGroup(t *testing.T
 	a.askInHTTP1("POST", "/v1/import", `[{"slot": "c\u001fc", "value": "v", "key": "chain"}]`).has("of a claim")
 	a.askInHTTP1("POST", "/v1/import", `[{"slot": "c\u001fk`+strings.Repeat("0", 32)+`", "value": "v", "key": "chain"}]`).has("is one of a chain")
 }
+
+func TestNoOrderRetiresOneSlotOfAChainOrAnElection(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	a.askInHTTP1("POST", "/v1/chains/c", "v").has(`"number":1`)
+	a.elect("POST", "c?holder=me&lease=1h").has(`"term":1`)
+	for _, slot := range []string{"c%1Fb0000000000000001", "c%1Ft%1Fb0000000000000001", "c%1Fk" + strings.Repeat("0", 32)} {
+		a.order("/v1/books/retire?name="+slot, "").has("one slot of a chain or an election")
+	}
+	b.get("/v1/chains/c").has(`"value":"v"`)
+	b.elect("GET", "c").is(200, standing(1, true, "me"))
+}

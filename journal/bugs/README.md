@@ -455,3 +455,4 @@ Found in release 0.2.0:
 - [`--accept-damage` dropped sound data, and could not be interrupted](accept-damage-dropped-sound-data.md)
 - [A trim without the entries that it kept killed a chain](trim-outran-its-chain.md)
 - [An import took doubled text, and half a pipe](import-took-doubled-text-and-dead-pipes.md)
+- [`retire --slot` cut a chain or an election](one-retired-slot-cut-a-chain.md)

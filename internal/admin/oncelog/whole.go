@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/verdict-project/verdict/internal/core/chain"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
 )
@@ -23,13 +24,23 @@ const separator = "/once/"
 // ErrCut says that a span holds only a part of a long log.
 var ErrCut = errors.New("an action could run again or its result outlive the order; retire all of that prefix or none of it")
 
+// chainCutError is an ErrCut, so that an import restores such a marker of release 0.4.0 only where it deletes nothing.
+type chainCutError struct{}
+
+func (chainCutError) Is(err error) bool { return err == ErrCut }
+func (chainCutError) Error() string {
+	return "this is one slot of a chain or an election, which would be cut; trim the chain, or retire its name as a prefix"
+}
+
 // numbered matches a slot of a log, which is also the prefix of some of its slots.
 var numbered = regexp.MustCompile(`^(.+` + separator + `)(0|[1-9][0-9]*)$`)
 
-// CheckWhole fails with ErrCut if a span may hold some slots of a long log, and not all.
+// CheckWhole fails with ErrCut if a span may hold some slots of a long log, and not all, or is one slot of a chain.
 func CheckWhole(span seal.Span, held Held) error {
 	log := cutLog(span)
-	if log == "" {
+	if chain.Cuts(span) {
+		return chainCutError{}
+	} else if log == "" {
 		return nil
 	}
 	var looking errgroup.Group

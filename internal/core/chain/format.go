@@ -65,6 +65,12 @@ func IsTrim(s seal.Span) bool {
 	return s.Kind == seal.KindBefore && s.Prefix == name+batchTag && strings.HasPrefix(s.Bound, s.Prefix) && IsSlot(s.Bound)
 }
 
+// Cuts reports whether a span is one slot of a chain or an election. Without its head a chain passes for retired at some nodes,
+// and without a key's record an entry could be repeated.
+func Cuts(s seal.Span) bool {
+	return s.Kind == seal.KindSlot && IsSlot(s.Prefix) && !strings.Contains(s.Prefix, ClaimTag)
+}
+
 func (c *Chain) batchSlot(index uint64) string {
 	return fmt.Sprintf("%s%s%016x", c.Name, batchTag, index)
 }
