@@ -23,6 +23,8 @@ type chainSlots struct {
 	ctx context.Context
 }
 
+var errLate = errors.New("a group has not answered in time")
+
 // chainKey is the key of every proposal for a chain's slot. Only their values count.
 const chainKey = "chain"
 
@@ -59,7 +61,7 @@ func (s chainSlots) start(reqs []Request) func(int) (chain.Slot, error) {
 			case j := <-ended:
 				known[j] = true
 			case <-s.ctx.Done():
-				return chain.Slot{}, errors.New("a group has not answered in time")
+				return chain.Slot{}, errLate
 			}
 		}
 		return SlotOf(results[i])

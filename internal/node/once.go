@@ -9,54 +9,132 @@ import (
 	"github.com/verdict-project/verdict/internal/core/chain"
 	"github.com/verdict-project/verdict/internal/core/once"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/silence"
 	"github.com/verdict-project/verdict/internal/node/heartbeat"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
+
+// keeperTimeout is how long a call of once waits for what nodes keep in memory. Without that, an owner counts as live.
+const keeperTimeout = 500 * time.Millisecond
 
 // Heartbeats returns the node's way to clients' heartbeats.
 func (n *Node) Heartbeats() *heartbeat.Keeper { return n.heartbeats }
 
-// OnceSlots returns a way to the slots whose calls end with the context, and whose proposals belong to an identity.
-func (n *Node) OnceSlots(ctx context.Context, identity string) once.Slots {
-	return onceSlots{chainSlots{n, ctx}, identity}
+// Visitor is the caller of once or of an election, as far as only the server knows it.
+type Visitor struct {
+	Identity string
+	// Wait carries out a read that waits for a decision.
+	Wait func(Request) Result
+	// Deadline returns when the call is owed its answer. After a wait, that counts from the wait's end.
+	Deadline func() time.Time
+	// Stored is told what the call has stored.
+	Stored func(slot, value string)
+
+	// The rest is for once.
+
+	// Owner is what the caller's claim says of it, but for the time.
+	Owner once.Owner
+	// MayPropose is asked before each proposal.
+	MayPropose func(slot string) error
+	// HasRight reports whether any identity may propose for a slot. It is nil if there are no identities.
+	HasRight func(identity, slot string) bool
 }
 
-type onceSlots struct {
-	chainSlots
-	identity string
-}
-
-func (s onceSlots) Read(slots []string) func(int) (chain.Slot, error) {
-	reqs := make([]Request, len(slots))
-	for i, slot := range slots {
-		reqs[i].Slot = slot
-	}
-	return s.start(reqs)
-}
-
-// Propose gives every proposal the same key, since only their values count.
-func (s onceSlots) Propose(slot, value string) (chain.Slot, error) {
-	return s.start([]Request{{Slot: slot, Propose: true, Proposal: paxos.Proposal{Owner: s.identity, Key: "once", Value: value}}})(0)
-}
-
-// OnceCall returns a call for a name. A long log is read only once at this node: a later call begins near its end.
-func (n *Node) OnceCall(name, digest, id string) once.Call {
+// ServeOnce carries out a request for a name, by the call with an id. It also returns how many records it has passed.
+// A long log is read only once at this node: a later call begins near its end.
+func (n *Node) ServeOnce(ctx context.Context, v Visitor, name, digest, id string, r once.Request) (_ once.Answer, passed int, _ error) {
 	c := once.Call{Log: once.Log{Name: name}, Digest: digest, ID: id, Passed: func(l once.Log) { n.longLogs.put(name, l) }}
 	if l, known := n.longLogs.get(name); known && (digest == "" || digest == l.Last.Digest) {
 		c.Log = l
 	}
-	return c
+	first := c.Next
+	answer, err := c.Serve(onceNode{chainSlots{n, ctx}, v}, r)
+	return answer, c.Next - first, err
 }
 
-// SilentSince returns when a claim was sent. If it states no time, or one that has yet to come, that is when this node first saw it.
-func (n *Node) SilentSince(slot, stated string) time.Time {
-	now := time.Now()
-	if seen, known := n.undated.get(slot); known {
-		return seen
-	} else if sent, err := time.Parse(time.RFC3339, stated); err == nil && !sent.After(now) {
-		return sent
+// onceNode is the node as a once.Node.
+type onceNode struct {
+	slots   chainSlots
+	visitor Visitor
+}
+
+func (o onceNode) Read(slots []string) func(int) (chain.Slot, error) {
+	reqs := make([]Request, len(slots))
+	for i, slot := range slots {
+		reqs[i].Slot = slot
 	}
-	n.undated.put(slot, now)
-	return now
+	return o.slots.start(reqs)
+}
+
+// Propose gives every proposal the same key, since only their values count.
+func (o onceNode) Propose(slot, value string) (chain.Slot, error) {
+	if o.Gone() {
+		return chain.Slot{}, errLate
+	} else if err := o.visitor.MayPropose(slot); err != nil {
+		return chain.Slot{}, err
+	}
+	found, err := o.slots.start([]Request{{Slot: slot, Propose: true, Proposal: paxos.Proposal{Owner: o.visitor.Identity, Key: "once", Value: value}}})(0)
+	if found.Value == value {
+		o.visitor.Stored(slot, value)
+	}
+	return found, err
+}
+
+func (o onceNode) Wait(slot string, wait silence.Duration) (chain.Slot, error) {
+	return SlotOf(o.visitor.Wait(Request{Slot: slot, Wait: time.Duration(wait)}))
+}
+
+func (o onceNode) Now() silence.Time    { return o.slots.heartbeats.Now() }
+func (o onceNode) Gone() bool           { return o.slots.ctx.Err() != nil }
+func (o onceNode) Announce(slot string) { o.slots.heartbeats.Announce(slot) }
+
+func (o onceNode) Announced(slot string) bool { return o.slots.heartbeats.Announced(slot) }
+
+func (o onceNode) Owner() once.Owner {
+	owner := o.visitor.Owner
+	owner.Claimed = time.Now().UTC().Format("2006-01-02T15:04:05.000Z")
+	return owner
+}
+
+func (o onceNode) Age(slot string, enough silence.Duration) silence.Duration {
+	ctx, cancel := context.WithTimeout(o.slots.ctx, keeperTimeout)
+	defer cancel()
+	return o.slots.heartbeats.Age(ctx, slot, enough)
+}
+
+func (o onceNode) Judge(heartbeat string, limit silence.Duration) (silence.Finding, error) {
+	id, number, ok := stream.CutHeartbeat(heartbeat)
+	if !ok { // nobody can beat for it
+		return silence.Finding{}, nil
+	}
+	ctx, cancel := context.WithTimeout(o.slots.ctx, keeperTimeout)
+	defer cancel()
+	return o.slots.heartbeats.Judge(ctx, id, number, limit)
+}
+
+func (o onceNode) Barred(slot string) silence.Duration {
+	if o.visitor.HasRight == nil {
+		return 0
+	} else if author := o.authorOf(slot); author == "" || o.visitor.HasRight(author, slot) {
+		return 0
+	}
+	return o.slots.heartbeats.Known("\x00barred " + slot)
+}
+
+// authorOf returns the identity whose proposal has won a slot, or "" if that is not known.
+func (o onceNode) authorOf(slot string) string {
+	if author, known := o.slots.authors.get(slot); known {
+		return author
+	}
+	ctx, cancel := context.WithTimeout(o.slots.ctx, keeperTimeout)
+	defer cancel()
+	for _, h := range o.slots.records.Inspect(ctx, slot) {
+		if h.Err == nil && h.Record.Decided {
+			o.slots.authors.put(slot, strings.Clone(h.Record.Proposal.Owner))
+			return h.Record.Proposal.Owner
+		}
+	}
+	return ""
 }
 
 // maxHints bounds each kind of hints.

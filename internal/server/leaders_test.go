@@ -67,6 +67,23 @@ func TestOneOfManyRivalsWinsAndItsNewTermIsNotSilent(t *testing.T) {
 	b.elect("GET", "s").is(200, standing(2, true, "next"))
 }
 
+func TestATermThatIsOverStaysSoThroughRestarts(t *testing.T) {
+	t.Parallel()
+	a, b, c := startCluster(t)
+	a.elect("POST", "s?holder=gone&lease=3s&token="+aToken).has(`"term":1`)
+	b.elect("GET", "s?wait=60s&term=1&held=true").is(200, standing(1, false, "gone"))
+	for _, m := range []*member{a, b, c} {
+		m.stop()
+	}
+	for _, m := range []*member{a, b, c} {
+		m.start()
+	}
+	var got answer
+	eventually(t, "a look is answered", func() bool { got = a.elect("GET", "s"); return got.StatusCode == 200 })
+	got.is(200, standing(1, false, "gone"))
+	a.elect("PUT", "s?token="+aToken).isProblem(409, "deposed")
+}
+
 func TestAnElectionRefusesWhatItDoesNotUnderstand(t *testing.T) {
 	t.Parallel()
 	a, _, _ := startCluster(t)

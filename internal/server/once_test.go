@@ -72,7 +72,6 @@ func TestNoCopyOfARequestClaimsAfterItsCallHasLetGo(t *testing.T) {
 	a, b, _ := startCluster(t)
 	withdraw := func(name string) { a.ask(head("DELETE", "/v1/once/"+name+"?token="+aToken)).is(204, "") }
 	for name, before := range map[string]func(){
-		"unsent":   func() {},
 		"claimed":  func() { a.begin("claimed?token=" + aToken) },
 		"released": func() { a.begin("released?token=" + aToken); a.end("released?as=release&run=0."+aToken, "") },
 	} {
@@ -87,6 +86,105 @@ func TestNoCopyOfARequestClaimsAfterItsCallHasLetGo(t *testing.T) {
 	a.begin("taken?take_over=1&token="+aToken).stands(201, "claimed", 2)
 	withdraw("taken")
 	b.begin("taken").stands(202, "in progress", 2)
+}
+
+func (m *member) withdraw(name, token string) answer {
+	m.t.Helper()
+	return m.ask(head("DELETE", "/v1/once/"+name+"?token="+token))
+}
+
+func TestAWithdrawalBindsNoRequestAndARepeatStoresNothing(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	request := "fingerprint=" + strings.Repeat("1", 64)
+	a.begin("arrived?token="+aToken+"&"+request).stands(201, "claimed", 1)
+	for _, m := range []*member{a, b, a} {
+		m.withdraw("arrived", aToken).is(204, "")
+		m.withdraw("unsent", aToken).is(204, "")
+		m.withdraw("unsent", aToken+"&fingerprint="+emptyRequest).is(204, "")
+	}
+	if stored := a.get("/v1/slots?prefix=unsent/"); strings.Count(stored.body, `"slot"`) != 1 {
+		t.Errorf("the withdrawals have stored %s", stored.body)
+	}
+	b.begin("unsent?token="+aToken).isProblem(409, "no-such-run")
+	b.look("unsent").isProblem(404, "undecided")
+	b.begin("unsent?"+request).stands(201, "claimed", 1)
+	b.begin("arrived?"+request).stands(201, "claimed", 2)
+}
+
+func TestATokenThatIsWithdrawnBesideAnothersRunNeverWins(t *testing.T) {
+	t.Parallel()
+	a, b, c := startCluster(t)
+	name := strings.Repeat("n", 480)
+	a.begin(name+"?token="+otherToken).stands(201, "claimed", 1)
+	waiting := b.dial().send(head("POST", "/v1/once/"+name+"?wait=60s&token="+aToken))
+	c.withdraw(name, aToken).is(204, "")
+	c.begin(name+"?take_over=1&token="+aToken).stands(202, "in progress", 1)
+	a.end(name+"?as=release&run=0."+otherToken, "").stands(201, "released", 1)
+	waiting.receive().stands(200, "released", 1)
+	b.begin(name+"?token="+aToken).stands(200, "released", 1)
+	b.begin(name).stands(201, "claimed", 2)
+}
+
+// The claim is copied from another name, as if its proposal had been on its way during the withdrawal.
+func TestAClaimThatWinsAfterItsWithdrawalIsVoid(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	a.begin("model?token=" + aToken)
+	a.withdraw("pay", aToken).is(204, "")
+	a.propose("pay/once/0", a.read("model/once/0").body)
+	b.look("pay").stands(200, "released", 1)
+	b.begin("pay?token="+aToken).stands(200, "released", 1)
+	b.begin("pay").stands(201, "claimed", 2)
+}
+
+// An export may lack the takeover between a claim and a later run's result.
+func TestAnEndDoesNotFillTheGapBeforeAResult(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	a.begin("model?token=" + aToken)
+	a.propose("pay/once/0", a.read("model/once/0").body)
+	a.propose("pay/once/2", "once/2 result "+emptyRequest+" 2\npaid")
+	a.end("pay?as=failure&run=0."+aToken, "declined").stands(200, "succeeded", 2)
+	b.look("pay").stands(200, "succeeded", 2)
+}
+
+func TestALateCopyDoesNotClaimForARunThatWasTakenOver(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	a.begin("pay?token=" + aToken)
+	a.begin("pay?take_over=1&token=" + otherToken)
+	a.end("pay?run=0."+aToken, "paid").stands(202, "in progress", 2)
+	a.end("pay?as=release&run=1."+otherToken, "").stands(201, "released", 2)
+	b.begin("pay?token="+aToken).stands(200, "released", 2)
+}
+
+// A node's time of day reaches the others only as the time that its claim states. Here that jumps between one claim and the next.
+func TestNoTakeoverDependsOnTheClockOfTheNodeThatClaimed(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	for i, skew := range []time.Duration{-2 * time.Hour, 10 * time.Minute, -24 * 365 * time.Hour, 2 * time.Hour} {
+		stated := time.Now().Add(skew).UTC().Format(time.RFC3339)
+		for lease, name := range map[int]string{3_600_000: fmt.Sprint("live", i), 200: fmt.Sprint("dead", i)} {
+			a.propose(name+"/once/0", fmt.Sprintf("once/2 claim %s 1\nw [call %d %s.1] at %s for 999999999 ms from %[4]s", emptyRequest, lease, aToken, stated))
+		}
+		a.propose(fmt.Sprint("unleased", i, "/once/0"), "once/2 claim "+emptyRequest+" 1\nw at "+stated)
+		b.begin(fmt.Sprint("live", i, "?take_over_after=1s")).stands(202, "in progress", 1)
+		b.begin(fmt.Sprint("unleased", i, "?take_over_after=1h")).stands(202, "in progress", 1)
+		began := time.Now()
+		if b.begin(fmt.Sprint("dead", i, "?take_over_after=200ms&wait=60s")).stands(201, "claimed", 2); time.Since(began) < 200*time.Millisecond {
+			t.Errorf("with a skew of %v, a claim was taken over after %v", skew, time.Since(began))
+		}
+	}
+}
+
+func TestTheFirstRivalNeedNotWaitForAnOwnerThatHasLongBeenSilent(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	a.begin("pay?lease=100ms&heartbeat=" + aToken + ".1")
+	a.look("other").isProblem(404, "undecided") // which follows the word of the claim on each link
+	time.Sleep(time.Second)
+	b.begin("pay?take_over_after=100ms").stands(201, "claimed", 2)
 }
 
 func TestOnceRefusesWhatItDoesNotUnderstand(t *testing.T) {
@@ -130,6 +228,7 @@ func TestOnceKeepsToRightsAndIdentities(t *testing.T) {
 	rival.begin("pay/1?token="+aToken).stands(202, "in progress", 1)
 	rival.end("pay/1?run=0."+aToken, "").isProblem(409, "no-such-run")
 	reader.end("pay/1?run=0."+aToken, "").isProblem(403, "forbidden")
+	reader.beat(aToken, "1").isProblem(403, "forbidden")
 	rival.beat(aToken, "1").is(204, "")
 	if got := reader.look("pay/1"); got.says("renewed") {
 		t.Errorf("another identity's beat counts: %s", got.body)
@@ -142,6 +241,20 @@ func TestOnceKeepsToRightsAndIdentities(t *testing.T) {
 	owner.end("pay/1?run=0."+aToken, "").stands(201, "succeeded", 1)
 	reader.begin("pay/1").is(200, `{"state":"succeeded","fence":1,"value":""}`+"\n")
 	admin.look("pay/1").isProblem(403, "forbidden")
+}
+
+func TestBeatsDoNotKeepARunWhoseOwnerHasLostItsRight(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	owner := l.members[0].as(l.token("owner", access.Rights{Propose: []string{"pay/1", "other/"}}, tomorrow))
+	rival := l.members[1].as(l.token("rival", access.Rights{Propose: []string{""}}, tomorrow))
+	l.start()
+	owner.begin("pay/1?lease=1s&heartbeat="+aToken+".1").stands(201, "claimed", 1)
+	l.editAccess("pay/1", "pay/2")
+	eventually(t, "the run is taken over", func() bool {
+		owner.beat(aToken, "1").is(204, "")
+		return rival.begin("pay/1?take_over_after=1s").StatusCode == 201
+	})
 }
 
 func TestATakeoverIsDueOnlyAfterTheLongerOfTwoTimes(t *testing.T) {

@@ -33,6 +33,25 @@ var scenarios = []scenario{{
 	budgets: map[string]int{"leave": 1, "early": 1},
 	goals:   []string{"withdrawn", "run 2"},
 }, {
+	name:    "waiter",
+	callers: []plan{idle, {end: Result, digest: mine, waits: true}},
+	budgets: map[string]int{"leave": 1, "early": 1},
+	goals:   []string{"withdrawn", "void claim", "run 2"},
+}, {
+	name:    "superseded",
+	callers: []plan{paying, {end: Release, takeOver: true, digest: mine}},
+	budgets: map[string]int{"retry": 1},
+	goals:   []string{"void claim", "run 2"},
+}, {
+	name:    "silence",
+	callers: []plan{{end: Result, digest: mine, lives: "beating"}, {end: Result, digest: mine, lives: "young"}, {end: Result, digest: mine, takeOver: true, waits: true}},
+	goals:   []string{"told claim", "told result"},
+}, {
+	name:    "leaving-at-a-seal",
+	callers: []plan{paying, paying},
+	budgets: map[string]int{"leave": 1, "seal": 2},
+	goals:   []string{"sealed", "withdrawn"},
+}, {
 	name:    "seal",
 	callers: []plan{dying, {end: Release, takeOver: true, digest: mine}, paying},
 	budgets: map[string]int{"seal": 2},
@@ -48,6 +67,16 @@ var scenarios = []scenario{{
 	before:  map[int]Record{1: {Kind: Release, Digest: mine, Fence: 1}, 17: {Kind: Result, Digest: mine, Fence: 3}},
 	callers: []plan{paying, takingOver},
 	goals:   []string{"told result"},
+}, {
+	name:    "import",
+	before:  map[int]Record{0: {Kind: Claim, Digest: mine, Fence: 1, Body: Owner{}.of("caller0")}, 2: {Kind: Result, Digest: mine, Fence: 2}},
+	callers: []plan{{end: Failure, digest: mine, ends: true}, paying},
+	budgets: map[string]int{"retry": 1},
+	goals:   []string{"told result"},
+}, {
+	name:    "stranger",
+	callers: []plan{paying, {end: Failure, digest: mine, ends: true}},
+	goals:   []string{"told result", "no run"},
 }}
 
 func TestNoScheduleBreaksAPromiseOfOnce(t *testing.T) {
@@ -67,22 +96,31 @@ func TestTheSearchFindsEachPlantedBug(t *testing.T) {
 	for _, bug := range [][6]string{
 		{"any claim passes for the call's own", "log.go", " && c.Last.Owner().Call == c.ID", "", "rivals", "two runs have"},
 		{"the request is not compared", "log.go", `c.Digest != "" && r.Digest != c.Digest`, "false", "rivals", "another request"},
-		{"everybody takes over", "call.go", "c.Last.Kind == Claim && !takeOver(c.Last)", "c.Last.Fence > 1", "rivals", "is no takeover"},
-		{"an end that lost counts as recorded", "call.go", "err == nil && found.Value == value", "err == nil && found.Value != \"\"", "takeovers", "called recorded"},
-		{"a takeover keeps the fencing number", "call.go", "Claim, c.Last.Fence+1,", "Claim, max(c.Last.Fence, 1),", "takeovers", "two runs have"},
+		{"everybody takes over", "call.go", "!c.owns() && !takeOver()", "!c.owns() && c.Last.Fence > 1", "rivals", "is no takeover"},
+		{"an end that lost counts as recorded", "call.go", "found == chain.Slot{State: chain.Decided, Value: end.Encode()}", "found.State == chain.Decided", "takeovers", "called recorded"},
+		{"a takeover keeps the fencing number", "call.go", "c.Last.Fence + 1,", "max(c.Last.Fence, 1),", "takeovers", "two runs have"},
 		{"a late copy claims after its call's release", "log.go", "c.owns() || r.Body", "r.Body", "releases", "after it has let go"},
-		{"a late copy claims after the withdrawal", "log.go", " || r.Body == c.withdrawal()", "", "releases", "after it has let go"},
-		{"a withdrawal leaves a free name", "call.go", "} else if c.Last.Kind == Claim {", "} else {", "releases", "to a late claim"},
-		{"a slot that was read early is taken for a gap", "log.go", "n > max(c.Next, beyond)", "n < beyond", "releases", "after it has let go"},
-		{"a takeover is released", "call.go", "c.owns() && !c.takeover", "c.owns()", "withdrawals", "is no takeover"},
-		{"another's claim is released", "call.go", "c.owns() && !c.takeover", "c.Last.Kind == Claim && !c.takeover", "withdrawals", "is no takeover"},
+		{"a slot that was read early is taken for a gap", "log.go", "n > max(c.Next, beyond)", "n < beyond", "releases", "once.require"},
+		{"a withdrawal stores nothing beside another's run", "withdrawal.go", "err != nil || c.Last.Kind.IsFinal() {", "err != nil || c.Last.Kind != \"\" && !c.owns() {", "waiter", "is not stored"},
+		{"a begin does not read its withdrawal", "call.go", "case !c.cleared:", "case false:", "waiter", "after its withdrawal"},
+		{"a begin does not read it again after a wait", "request.go", "c.early, c.cleared = nil, false;", "c.cleared = false;", "waiter", "after its withdrawal"},
+		{"no claim is void", "withdrawal.go", "err == nil && found.State == chain.Decided, err", "false, err", "waiter", "stranded"},
+		{"every claim is void", "withdrawal.go", "err == nil && found.State == chain.Decided, err", "err == nil, err", "rivals", "is no takeover"},
+		{"a takeover is void", "withdrawal.go", "c.Last.Kind != Claim || c.takeover ||", "c.Last.Kind != Claim ||", "withdrawals", "is no takeover"},
+		{"a takeover is released", "withdrawal.go", "c.owns() && !c.takeover", "c.owns()", "withdrawals", "is no takeover"},
+		{"another's claim is released", "withdrawal.go", "c.owns() && !c.takeover", "c.Last.Kind == Claim && !c.takeover", "withdrawals", "is no takeover"},
+		{"a run that was taken over is not withdrawn", "request.go", "c.Next > r.Claim+1", "false", "superseded", "stranded"},
+		{"an end fills a gap", "call.go", "followed = found.State == chain.Decided", "", "import", "callers are told"},
+		{"anybody may end a run", "call.go", "} else if !c.owns() {", "} else if c.Last.Kind != Claim {", "stranger", "another's run"},
+		{"beats do not count", "request.go", `owner.Heartbeat != "" &&`, "false &&", "silence", "was not silent"},
+		{"a claim's age does not count", "request.go", "j.Left = max(j.Left, young)", "", "silence", "was not silent"},
 		{"any sealed slot seals the name", "log.go", "c.sealed || n == c.Next", "true", "seal", "is called"},
 		{"the last release speaks for all runs", "log.go", "case c.released < c.Last.Fence:", "case false:", "seal", "called sealed"},
 		{"a search ends a slot too soon", "log.go", "n+1 == c.Next+Lookahead", "n+2 == c.Next+Lookahead", "restore", "once.require"},
 	} {
 		t.Run(bug[0], func(t *testing.T) {
 			t.Parallel()
-			heavy.Plant(t, bug[1], bug[2], bug[3], "TestNoSchedule/"+bug[4], bug[5])
+			heavy.Plant(t, bug[1], bug[2], bug[3], "TestNoSchedule/^"+bug[4]+"$", bug[5])
 		})
 	}
 }
@@ -90,7 +128,7 @@ func TestTheSearchFindsEachPlantedBug(t *testing.T) {
 func TestAClaimReadsTheSameInBothReleases(t *testing.T) {
 	owner := Owner{Who: "me [x] at home", Call: "c", Heartbeat: "h.1", Lease: 300, Claimed: "noon", Sent: "noon"}
 	for body, want := range map[string]Owner{
-		owner.encode(): owner,
+		owner.of("c"): owner,
 		"me [c 0 ] at noon for 999999999 ms from noon": {Who: "me", Call: "c", Claimed: "noon", Sent: "noon"},
 		"me [c 0 h.1] at noon for 300 ms from one":     {Who: "me [c 0 h.1]", Lease: 300, Claimed: "noon", Sent: "one"},
 		"me at noon":  {Who: "me", Claimed: "noon", Sent: "noon"},

@@ -3,6 +3,8 @@
 //   - record.go: a name's log is the slots NAME/once/0, NAME/once/1 and so on, with a record in each
 //   - log.go: finding the last record
 //   - call.go: beginning and ending a run
+//   - withdrawal.go: a call that will run nothing more
+//   - request.go: the four requests, with their waits and takeovers
 //
 // Nodes share nothing but the slots, so any number may work on one name, and on one caller's requests, at once.
 package once
@@ -28,6 +30,10 @@ var (
 	ErrRetired  = errors.New("the name is retired: its action may have run, but that is no longer known")
 	ErrInvalid  = errors.New("a slot of the name holds no record of once, or one whose claim was lost; read its slots to see what was done")
 	ErrNoRun    = errors.New("the name has no such run")
+	// ErrNoFence is for a takeover from a fencing number that the name has not reached.
+	ErrNoFence      = errors.New("the name has no such run to take over")
+	ErrWithdrawn    = errors.New("this token has been withdrawn, or its run has ended")
+	ErrPartlySealed = errors.New("only some of the name's slots are sealed as yet")
 )
 
 const (
@@ -63,7 +69,7 @@ type Call struct {
 	Log
 	// Digest is that of the caller's request. A caller without one is told of any request's run, and claims as the empty request.
 	Digest string
-	// ID is the same in all requests of one caller's call, and in no other. It has no space and no bracket.
+	// ID is the same in all requests of one caller's call, and in no other. It is up to 22 letters, digits, - and _.
 	ID string
 	// Passed, unless nil, is given the Log at times, as a long search goes on. A later Call may begin with that.
 	Passed func(Log)
@@ -71,13 +77,18 @@ type Call struct {
 	spent   bool // the call has released a run, or has been withdrawn
 	sealing bool // some slot of the name is sealed, so no run may begin
 	sealed  bool // the next slot is
+
+	// See withdrawal.go.
+	early   func() (chain.Slot, error) // a read of the call's withdrawal that is under way
+	cleared bool                       // there was none, and the request has not waited since
+	checked int                        // the slot after the latest claim that was found not to be void
 }
 
-// NextSlot returns the slot whose decision will change the name's state.
-func (l *Log) NextSlot() string { return Slot(l.Name, l.Next) }
+// nextSlot returns the slot whose decision will change the name's state.
+func (l *Log) nextSlot() string { return Slot(l.Name, l.Next) }
 
-// Find goes on to the last record, past any gaps. It reads every slot on the way, since after a restore a copy of the result may stand anywhere.
-func (c *Call) Find(s Slots) error {
+// find goes on to the last record, past any gaps. It reads every slot on the way, since after a restore a copy of the result may stand anywhere.
+func (c *Call) find(s Slots) error {
 	// Slots that are read at once are not read in order. So one is taken for a gap only if it was read after a later one, beyond, was found decided.
 	for n, beyond, count := c.Next, 0, Lookahead; ; {
 		slots, first, before := make([]string, count), n, c.Log
@@ -104,8 +115,8 @@ func (c *Call) Find(s Slots) error {
 	}
 }
 
-// Advance takes in what a read or a proposal has found in the next slot.
-func (c *Call) Advance(found chain.Slot) error { return c.take(c.Next, found) }
+// advance takes in what a read or a proposal has found in the next slot.
+func (c *Call) advance(found chain.Slot) error { return c.take(c.Next, found) }
 
 func (c *Call) take(n int, found chain.Slot) error {
 	switch found.State {
@@ -129,7 +140,7 @@ func (c *Call) take(n int, found chain.Slot) error {
 	} else if r.Fence == c.released+1 && r.Kind == Claim {
 		c.doubted = r.Body
 	}
-	c.spent = c.spent || r.Kind == Release && (c.owns() || r.Body == c.withdrawal())
+	c.spent = c.spent || r.Kind == Release && (c.owns() || r.Body == withdrawalOf(c.ID))
 	c.Last, c.Next, c.takeover, c.sealed = r, n+1, c.Last.Kind == Claim, false
 	return nil
 }
@@ -149,8 +160,8 @@ const (
 	Sealed                  // it was sealed, and no run has taken effect
 )
 
-// State returns how the name stands, and the record that shows it.
-func (c *Call) State() (State, Record) {
+// state returns how the name stands, and the record that shows it.
+func (c *Call) state() (State, Record) {
 	switch {
 	case c.Last.Kind.IsFinal():
 		return Ended, c.Last

@@ -5,16 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/bits"
 	"slices"
 	"strings"
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/internal/core/chain"
+	"github.com/verdict-project/verdict/internal/core/silence"
 )
 
 // The checker's model: callers whose requests run this package, on slots that keep Verdict's promises. Each proposal is a step, and so
 // are the reads that go together, though one of those may be as old as the request for them. A caller may give up on a request, and
-// then repeat it or leave. That request goes on all the same, at any later time. A caller who takes over does so at any moment.
+// then repeat it or leave. That request goes on all the same, at any later time. A caller who has left, or was in doubt and runs
+// nothing, withdraws. A caller who takes over does so at any moment, unless the owner's plan says that it is never silent.
 //
 // The package's calls block. So at each step the model runs a request again from its start, with the results so far.
 
@@ -22,6 +25,9 @@ type plan struct {
 	end      Kind // or none, if its action declares nothing
 	takeOver bool
 	digest   string
+	ends     bool   // it sends only the end of the run in the first slot
+	waits    bool   // its begin does, once
+	lives    string // "beating" or "young", if it is never silent for that reason
 }
 
 type scenario struct {
@@ -36,8 +42,9 @@ type scenario struct {
 type world struct {
 	plans []plan `check:"-"`
 
-	slots    map[int]string
-	sealed   int // 1 if only a far slot is, and 2 if all are
+	slots    map[int]string // those of the log, and of the withdrawals
+	left     uint64         // a bit for each caller whose withdrawal is confirmed
+	sealed   int            // 1 if only a far slot is, and 2 if all are
 	requests []request
 	runs     map[int]run // by fencing number
 	told     string      // the result or failure that somebody was given
@@ -49,14 +56,17 @@ type run struct{ takeOver, released bool }
 
 type request struct {
 	caller int
-	do     string // "begin", "end" or "withdraw"
+	do     Op
 	slot   int    // of an end's claim
 	orphan bool   // nobody waits for its answer
+	doubt  bool   // an earlier copy has got no answer
+	late   bool   // it has begun, or ended its wait, after its withdrawal was confirmed
 	views  []view // one for each step so far
-	// It waits for the reads of count slots from the first, or for the proposal of a value for the first.
-	first, count int
-	value        string
-	asked        view
+	// It waits for the reads of some slots, or for the proposal of a value for one.
+	slots   uint64
+	value   string
+	waiting bool
+	asked   view
 }
 
 // view is the slots at one moment.
@@ -89,16 +99,33 @@ type replay struct {
 	*request
 	world *world
 	used  int
+	now   silence.Time
+	live  bool // it reads the slots as they are, and takes no steps
+}
+
+// withdrawals is where those slots are, by their callers' numbers.
+const withdrawals = 56
+
+func numberOf(slot string) int {
+	if _, n, ok := CutSlot(slot); ok {
+		return n
+	}
+	return withdrawals + int(slot[len(slot)-1]-'0')
 }
 
 func (r *replay) Read(slots []string) func(int) (chain.Slot, error) {
-	_, first, _ := CutSlot(slots[0])
-	r.first, r.count, r.value, r.used = first, len(slots), "", r.used+1
+	r.slots, r.value, r.waiting, r.used = 0, "", false, r.used+1
+	for _, slot := range slots {
+		r.slots |= 1 << numberOf(slot)
+	}
+	step := r.used
 	return func(i int) (chain.Slot, error) {
-		if r.used > len(r.views) {
+		if r.live {
+			return r.world.slotIn(r.world.view(), numberOf(slots[i])), nil
+		} else if step > len(r.views) {
 			return chain.Slot{}, errWaits
 		}
-		return r.world.slotIn(r.views[r.used-1], first+i), nil
+		return r.world.slotIn(r.views[step-1], numberOf(slots[i])), nil
 	}
 }
 
@@ -106,6 +133,36 @@ func (r *replay) Propose(slot, value string) (chain.Slot, error) {
 	result := r.Read([]string{slot})
 	r.value = value
 	return result(0)
+}
+
+func (r *replay) Wait(slot string, wait silence.Duration) (chain.Slot, error) {
+	result := r.Read([]string{slot})
+	r.waiting, r.now = true, r.now+silence.Time(wait)
+	return result(0)
+}
+
+func (r *replay) Now() silence.Time              { return r.now }
+func (r *replay) Gone() bool                     { return false }
+func (r *replay) Announce(string)                {}
+func (r *replay) Announced(string) bool          { return !r.world.plans[r.caller].ends }
+func (r *replay) Barred(string) silence.Duration { return 0 }
+
+func (r *replay) Owner() Owner {
+	return Owner{Claimed: "noon", Heartbeat: cmp.Or(r.world.plans[r.caller].lives, "silent")}
+}
+
+func (r *replay) Age(slot string, enough silence.Duration) silence.Duration {
+	if claim, _ := Decode(r.world.slots[numberOf(slot)], 0, Record{}); claim.Fence >= 3 || claim.Owner().Heartbeat == "young" {
+		return 0
+	}
+	return enough
+}
+
+func (r *replay) Judge(heartbeat string, limit silence.Duration) (silence.Finding, error) {
+	if heartbeat == "beating" {
+		return silence.Finding{Left: limit}, nil
+	}
+	return silence.Finding{}, nil
 }
 
 const name, farSlot = "n", 7
@@ -123,8 +180,8 @@ func (s scenario) system() *check.System {
 			}
 			w.runs[r.Fence] = run{true, r.Kind == Release || w.runs[r.Fence].released}
 		}
-		for i := range s.callers {
-			w.start(request{caller: i, do: "begin"})
+		for i, p := range s.callers {
+			w.start(request{caller: i, do: map[bool]Op{false: Begin, true: End}[p.ends]})
 		}
 		return w
 	}}
@@ -138,15 +195,15 @@ func (w *world) Actions() (actions []check.Action) {
 	}
 	for i, r := range w.requests {
 		offer("", "do", i, -1)
-		for n := r.first; r.value == "" && n < r.first+r.count; n++ {
-			if w.slots[n] != "" && r.asked.decided&(1<<n) == 0 {
+		for n := range 64 {
+			if r.value == "" && r.slots&(1<<n) != 0 && w.slots[n] != "" && r.asked.decided&(1<<n) == 0 {
 				offer("early", "do", i, n)
 			}
 		}
-		if !r.orphan && r.do != "withdraw" {
+		if !r.orphan && r.do != Withdraw {
 			offer("retry", "retry", i, 0)
 		}
-		if !r.orphan && r.do == "begin" {
+		if !r.orphan && r.do == Begin {
 			offer("leave", "leave", i, 0)
 		}
 	}
@@ -170,29 +227,38 @@ func (w *world) Act(env *check.Env, action string) {
 		w.old.step(w, env)
 	case "retry":
 		w.requests[i].orphan = true
-		w.start(request{caller: w.requests[i].caller, do: w.requests[i].do, slot: w.requests[i].slot})
+		w.start(request{caller: w.requests[i].caller, do: w.requests[i].do, slot: w.requests[i].slot, doubt: true})
 	case "leave":
 		w.requests[i].orphan = true
-		w.start(request{caller: w.requests[i].caller, do: "withdraw"})
+		w.start(request{caller: w.requests[i].caller, do: Withdraw})
 	case "do":
 		r := w.requests[i]
 		w.requests = slices.Delete(w.requests, i, i+1)
 		if r.value != "" {
-			w.propose(r.first, r.value)
+			require(!r.late || !strings.Contains(r.value, " claim "), "a call claims after its withdrawal was confirmed")
+			w.propose(bits.TrailingZeros64(r.slots), r.value)
+		} else if r.do == Begin && early < 0 && (len(r.views) == 0 || r.waiting) {
+			r.late = w.left&(1<<r.caller) != 0
 		}
 		v := w.view()
-		if v.decided &= (1<<r.count - 1) << r.first; early >= 0 {
+		if v.decided &= r.slots; early >= 0 {
 			v.decided &^= 1 << early
 		}
 		r.views = append(slices.Clip(r.views), v)
 		w.run(env, r)
 	}
 	slices.SortStableFunc(w.requests, func(a, b request) int {
-		return cmp.Or(a.caller-b.caller, strings.Compare(a.do, b.do), len(a.views)-len(b.views))
+		return cmp.Or(a.caller-b.caller, int(a.do)-int(b.do), len(a.views)-len(b.views))
 	})
+	if len(w.requests) == 0 && w.sealed == 0 {
+		w.judgeRest(env)
+	}
 }
 
-func (w *world) numbers() []int { return slices.Sorted(maps.Keys(w.slots)) }
+// numbers returns those of the log's slots.
+func (w *world) numbers() []int {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(w.slots)), func(n int) bool { return n >= withdrawals })
+}
 
 // propose reports whether the value has won.
 func (w *world) propose(n int, value string) bool {
@@ -209,49 +275,55 @@ func (w *world) start(r request) { w.run(nil, r) }
 func (w *world) run(env *check.Env, r request) {
 	p, s := w.plans[r.caller], &replay{request: &r, world: w}
 	c := Call{Log: Log{Name: name}, Digest: p.digest, ID: fmt.Sprint("caller", r.caller)}
-	var claimed, recorded bool
-	var end Record
-	var err error
-	if r.do == "end" {
-		end, recorded, err = c.End(s, r.slot, p.end, c.ID)
+	q := Request{Op: r.do, Claim: r.slot, Kind: p.end, Body: c.ID}
+	if r.do == Begin && p.takeOver {
+		q.TakeOverAfter = 1
 	}
-	if err == nil && !recorded {
-		err = c.Find(s)
+	if r.do == Begin && p.waits {
+		q.Wait = 1
 	}
-	if err == nil && r.do == "withdraw" {
-		err = c.Withdraw(s)
-	} else if err == nil && r.do == "begin" {
-		claimed, err = c.Begin(s, func() Owner { return Owner{Claimed: "noon"} }, func(claim Record) bool { return p.takeOver && claim.Fence < 3 })
-	}
-	switch state, last := c.State(); {
+	a, err := c.Serve(s, q)
+	require(!r.late || !a.Won, "a call is told to run after its withdrawal was confirmed")
+	switch {
 	case err == errWaits:
 		if r.asked = (view{}); r.value == "" {
-			r.asked.decided = w.view().decided
+			r.asked.decided = w.view().decided & r.slots
 		}
 		w.requests = append(w.requests, r)
-	case err != nil:
-		require(err == ErrMismatch && p.digest != w.last().Digest, "a call fails: %v", err)
-		env.Reach("mismatch")
+		return
 	case r.orphan:
-	case r.do == "withdraw":
+		return
+	case err == ErrPartlySealed:
+		require(w.sealed > 0, "a name is called partly sealed")
+	case err == ErrNoRun && p.ends:
+		env.Reach("no run")
+	case err != nil:
+		require(err == ErrMismatch && r.do != Withdraw && p.digest != w.last().Digest, "a call fails: %v", err)
+		env.Reach("mismatch")
+	case r.do == Withdraw:
+		w.left |= 1 << r.caller
 		w.judgeWithdrawal(env, c)
-	case claimed:
-		w.act(env, c.Last.Fence, run{p.takeOver, p.end == Release})
+	case a.Won && r.do == Begin:
+		w.act(env, a.Record.Fence, run{p.takeOver, p.end == Release})
 		if p.end != "" {
-			w.start(request{caller: r.caller, do: "end", slot: c.Next - 1})
+			w.start(request{caller: r.caller, do: End, slot: a.Claim})
 		}
-	case recorded:
-		require(slices.Contains(slices.Collect(maps.Values(w.slots)), end.Encode()), "an end is called recorded, and is not")
-		w.tell(env, end, p.digest)
-	case state == Sealed:
+	case a.Won:
+		require(w.records()[r.slot].Owner().Call == c.ID, "a caller has ended another's run")
+		require(slices.Contains(slices.Collect(maps.Values(w.slots)), a.Record.Encode()), "an end is called recorded, and is not")
+		w.tell(env, a.Record, p.digest)
+	case a.State == Sealed:
 		env.Reach("sealed")
 		w.harmless = true
 		w.judgeRuns()
-	case state == Unfinished:
+	case a.State == Unfinished:
 		env.Reach("unfinished")
 		require(w.sealed > 1, "a run is called unfinished, and may yet end")
 	default:
-		w.tell(env, last, p.digest)
+		w.tell(env, a.Record, p.digest)
+	}
+	if r.do == Begin && r.doubt && !a.Won && err == nil && a.State != Ended {
+		w.start(request{caller: r.caller, do: Withdraw})
 	}
 }
 
@@ -290,7 +362,7 @@ func (w *world) records() (all []Record) {
 	return all
 }
 
-func (w *world) last() Record { return append([]Record{{}}, w.records()...)[len(w.slots)] }
+func (w *world) last() Record { return append([]Record{{}}, w.records()...)[len(w.numbers())] }
 
 // act is the start of an action.
 func (w *world) act(env *check.Env, fence int, r run) {
@@ -330,6 +402,8 @@ func (w *world) judgeLog() {
 	for _, r := range w.records() {
 		require(r.Fence >= last.Fence && (last.Kind == "" || r.Digest == last.Digest), "%q follows %q", r.Encode(), last.Encode())
 		require(r.Kind != Claim || !spent[r.Owner().Call], "a call claims after it has let go, and nobody will run that")
+		require(r.Kind != Claim || last.Kind != Claim || last.Owner().Heartbeat == "silent" || last.Owner().Call == "", "an owner is taken over that was not silent")
+		require(last.Kind != "" || r.Kind == Claim || w.told != "", "a withdrawal binds the name to a request")
 		if r.Kind == Release {
 			spent[strings.Trim(r.Body[strings.LastIndex(r.Body, " ")+1:], "[]")] = true
 		}
@@ -338,12 +412,22 @@ func (w *world) judgeLog() {
 }
 
 func (w *world) judgeWithdrawal(env *check.Env, c Call) {
-	records := w.records()
-	if i := slices.IndexFunc(records, func(r Record) bool { return r.Body == c.withdrawal() }); i >= 0 {
+	if slices.ContainsFunc(w.records(), func(r Record) bool { return r.Body == withdrawalOf(c.ID) }) {
 		env.Reach("withdrawn")
-	} else if w.sealed == 0 {
-		require(len(records) > 0, "a withdrawal leaves the name to a late claim")
-		followsClaim := len(records) > 1 && records[len(records)-2].Kind == Claim
-		require(c.Next < len(records) || w.last().Owner().Call != c.ID || followsClaim, "a withdrawn claim stays in progress")
 	}
+	require(w.slots[numberOf(c.ID)] != "" || w.sealed > 1 || w.last().Kind.IsFinal(), "a withdrawal is confirmed, and is not stored")
+}
+
+// judgeRest is for when every request has ended. A claim that nobody has run must not keep the name, unless it is a
+// takeover or its caller has died.
+func (w *world) judgeRest(env *check.Env) {
+	records, last := w.records(), w.last()
+	if _, ran := w.runs[last.Fence]; ran || last.Kind != Claim || len(records) > 1 && records[len(records)-2].Kind == Claim {
+		return
+	} else if caller := numberOf(last.Owner().Call) - withdrawals; w.plans[caller].end == "" && w.left&(1<<caller) == 0 {
+		return
+	}
+	env.Reach("void claim")
+	a, err := (&Call{Log: Log{Name: name}}).Serve(&replay{request: &request{}, world: w, live: true}, Request{})
+	require(err == nil && a.State == Free, "the name is stranded by a caller that has left")
 }

@@ -16,6 +16,9 @@ const (
 	MaxFence = 999_999_999
 
 	separator = "/once/"
+	maxCallID = 22
+	// withdrawn is the value of a withdrawal's slot.
+	withdrawn = "withdrawn"
 	// emptyDigest is that of the empty request.
 	emptyDigest = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
 )
@@ -31,6 +34,14 @@ func CutSlot(slot string) (name string, n int, ok bool) {
 	}
 	n, ok = number(slot[i+len(separator):])
 	return slot[:i], n, ok
+}
+
+// withdrawalSlot returns the slot that is decided once a call is withdrawn. It is sealed, retired and exported with the name's log.
+func withdrawalSlot(name, call string) string { return name + separator + "w-" + call }
+
+// isCallID reports whether text may be a [Call.ID], and so end a slot's name.
+func isCallID(text string) bool {
+	return text != "" && len(text) <= maxCallID && strings.Trim(text, "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_") == ""
 }
 
 // number reads up to nine digits, without a leading zero.
@@ -106,13 +117,15 @@ type Owner struct {
 	Heartbeat string // which shows that the owner lives
 	Lease     int    // for how many milliseconds the owner may be silent
 	// Claimed is when the run was claimed, and Sent when this record was. They differ if it is a renewal by a client of 0.3.0.
+	// Both are for people to read: no takeover depends on them.
 	Claimed, Sent string
 }
 
 const endlessLease = 999_999_999
 
-func (o Owner) encode() string {
-	return fmt.Sprintf("%s [%s %d %s] at %s for %d ms from %[5]s", o.Who, o.Call, o.Lease, o.Heartbeat, o.Claimed, endlessLease)
+// of returns the body of a call's claim.
+func (o Owner) of(call string) string {
+	return fmt.Sprintf("%s [%s %d %s] at %s for %d ms from %[5]s", o.Who, call, o.Lease, o.Heartbeat, o.Claimed, endlessLease)
 }
 
 func cutLast(text, separator string) (before, after string, found bool) {
