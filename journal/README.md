@@ -178,6 +178,8 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [What `once` records when a caller knows more](once-ends-and-releases.md) | A result that cannot be recorded ends its run, and an unused claim is released in its own slot | Every claim that ran nothing can be released. |
 | [`Idempotency-Key` middleware](idempotency-middleware.md) | Every way in which a handler can end is stored as a result, so none runs it again | |
 | [`once` in the server](once-in-the-server.md) | The nodes run the state machine on the old layout, and a client has one heartbeat that lists its open runs | A connection for each call will do, as it does for chains. |
+| [Where a withdrawal of `once` is stored](withdrawals.md) | In a slot of its own, and a claim that wins in spite of it is void | Beside another's run a withdrawal has nothing to do. |
+| [One rule for silence](silence.md) | Keepers report lengths of time and watch what they are asked about, and a term's end is stored | A model may date a beat from its request. |
 | [Leaders](leaders.md) | An election is a chain, and a campaign beats before it appends, so a holder is told before a rival wins | One heartbeat for each client will do, as it does for `once`. |
 | [Claims](claims.md) | Intents on all names at once point to one fate, an attempt that yields goes on with the next, and each name gets its own holder | A short wait for a rival will do. |
 | [Chains](chains.md) | A batch is proposed only once the keys before it have records, so a retry costs two reads: 7,700 appends a second from forty callers | A scenario that has a gap makes the search meet it. |

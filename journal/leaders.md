@@ -8,7 +8,7 @@ and the leader was never told. To find the last of 100,000 terms it read all of 
 ## The design
 
 An election is a [chain](chains.md) that no request can name: `NAME` U+001F `t`. Each entry begins a term or resigns it, and is appended only directly after the head that its author has read.
-So a term has one holder whatever the clocks do, and the leader is the head. A token is the key of its append, so it wins at most one term. That needs no new rule in the core.
+So a term has one holder whatever the clocks do, and the leader is the head. A token is the key of its append, so it wins at most one term. The rules are in `internal/core/election`, and [silence.md](silence.md) says how they got there.
 
 The timer is the [heartbeat](once-in-the-server.md#the-heartbeat). An election has one, in its chain's group, and the number that beats is that of the head.
 
@@ -33,7 +33,7 @@ A campaign never waits at a node, or its holder could not tell when its lease be
 | rate limits | A campaign or a resignation counts as a proposal, and the others as a read. Renewals and resignations go ahead by their route, on connections of their own. |
 | seals | The holder may go on renewing, and nobody succeeds it. A campaign at a vacancy, a resignation and a wait get `410`. |
 | retirement | A prefix takes an election whole. Every call then gets `410`, so the holder is told at its next renewal, and the terms never begin again. |
-| trimming | There is none. A term costs at most two entries and two key records, and a trim would keep the records. |
+| trimming | There is none. A term costs two entries and two key records, and one more of each for a repeated campaign, and a trim would keep the records. |
 | the feed, listings and exports | They carry the chain's slots. A silence is in none of them, so an observer asks for the election. An import is refused if the cluster has other terms under that name. |
 | a restore or recovery with gaps | Terms may be lost off the end, or all of them. Each entry names its cluster, and such a cluster has a new id. Its first term is the time in microseconds, if that is higher than the next number. So it is above every lost term, unless the clock has gone back since the previous restore. An import that brings no entry of an election cannot be noticed. |
 | a half-done upgrade | As for chains: `503` until the map has format 5, and `404` from a node of 0.3.0. |

@@ -24,6 +24,8 @@ A node reads a log from its start, up to 256 slots at once, and remembers where 
 
 ## The heartbeat
 
+[silence.md](silence.md) has replaced the rule for a silence, and [withdrawals.md](withdrawals.md) the record of a withdrawal.
+
 | where beats are kept | verdict |
 |---|---|
 | in a chain for each client | It grows for ever, and needs rights and a retention rule of its own. |

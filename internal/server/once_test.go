@@ -103,7 +103,7 @@ func TestAWithdrawalBindsNoRequestAndARepeatStoresNothing(t *testing.T) {
 		m.withdraw("unsent", aToken).is(204, "")
 		m.withdraw("unsent", aToken+"&fingerprint="+emptyRequest).is(204, "")
 	}
-	if stored := a.get("/v1/slots?prefix=unsent/"); strings.Count(stored.body, `"slot"`) != 1 {
+	if stored := a.get("/v1/decisions?prefix=unsent/"); strings.Count(stored.body, `"slot"`) != 1 {
 		t.Errorf("the withdrawals have stored %s", stored.body)
 	}
 	b.begin("unsent?token="+aToken).isProblem(409, "no-such-run")

@@ -456,3 +456,14 @@ Found in release 0.2.0:
 - [A trim without the entries that it kept killed a chain](trim-outran-its-chain.md)
 - [An import took doubled text, and half a pipe](import-took-doubled-text-and-dead-pipes.md)
 - [`retire --slot` cut a chain or an election](one-retired-slot-cut-a-chain.md)
+- [A withdrawn claim of `once` won later](withdrawn-claim-won-later.md)
+- [A withdrawal bound a name to the empty request](withdrawal-bound-the-empty-request.md)
+- [With clocks that differed, `once` took over from live owners](skewed-clocks-took-over-live-owners.md)
+- [A live run was taken over just after its beat](dropped-beat-hastened-a-takeover.md)
+- [One caller's beats kept dead leaders in office](flood-of-beats-kept-dead-leaders.md)
+- [An owner without rights blocked a takeover](revoked-owner-blocked-a-takeover.md)
+- [A live leader was deposed beside a healthy majority](healthy-majority-deposed-a-leader.md)
+- [A term that was over was held again after restarts](ended-term-was-held-again.md)
+- [A repeated campaign won beside a rival](repeated-campaign-won-beside-a-rival.md)
+- [A node read in a tight loop after a waiter of `once` hung up](once-spun-after-a-waiter-hung-up.md)
+- [After an import, an owner that was taken over replaced a name's result](deposed-owner-replaced-an-imported-result.md)

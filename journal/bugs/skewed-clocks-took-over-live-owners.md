@@ -1,0 +1,13 @@
+# With clocks that differed, `once` took over from live owners
+
+**Found by** a model-run test on fifteen machines, whose clocks jumped.
+
+**How it showed.** 20 of 30 actions ran twice, although their owners lived and the takeover time was 60 s.
+
+**Cause.** Until its first beat, a claim was silent from the time of day that it stated, by another node's clock.
+
+**Fix.** A claim's age is [how long some node has known of it](../silence.md), by that node's monotonic clock.
+
+**Tests.** `TestNoTakeoverDependsOnTheClockOfTheNodeThatClaimed`, and the searches of package silence, whose keepers' clocks differ and jump.
+
+**Cost.** Each claim is announced to its group, in one message to each node. If that is forgotten, the first rival waits for the whole takeover time.
