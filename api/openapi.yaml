@@ -256,12 +256,12 @@ paths:
     delete:
       operationId: withdrawClaim
       summary: Give up a POST that got no answer, so that the name does not stay in progress
-      description: Never send it once the action has begun. It does not release a takeover.
+      description: Never send it once the action has begun. It does not release a takeover that has arrived. A fingerprint is ignored, and a repeat stores nothing more.
       parameters:
         - {name: token, in: query, required: true, schema: {$ref: "#/components/schemas/Token"}}
         - $ref: "#/components/parameters/Fingerprint"
       responses:
-        "204": {description: "Any claim of the token that was no takeover is released."}
+        "204": {description: "The withdrawal is stored. Any claim of the token that was no takeover is released, and the token claims no more."}
         "410": {$ref: "#/components/responses/Gone"}
         "422": {$ref: "#/components/responses/Mismatch"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
@@ -398,7 +398,7 @@ paths:
     post:
       operationId: beat
       summary: Say which of your runs are still alive
-      description: Send one three times in the shortest lease. It writes nothing, and is outside the identity's rate limit.
+      description: Send one three times in the shortest lease. It writes nothing, is outside the identity's rate limit, and needs the right to propose for some prefix. It says nothing of the numbers that it leaves out.
       parameters:
         - {name: id, in: path, required: true, description: "Drawn at random, once for a process.", schema: {$ref: "#/components/schemas/Token"}}
         - $ref: "#/components/parameters/Timeout"
