@@ -199,6 +199,10 @@ paths:
         "201": {$ref: "#/components/responses/Run"}
         "200": {$ref: "#/components/responses/Run"}
         "202": {$ref: "#/components/responses/Run"}
+        "409":
+          description: The token has been withdrawn, and the name has never been claimed. Draw a new token.
+          content:
+            application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
         "410": {$ref: "#/components/responses/Gone"}
         "422": {$ref: "#/components/responses/Mismatch"}
         "401": {$ref: "#/components/responses/Unauthenticated"}

@@ -545,3 +545,11 @@ The test now demands a refusal there, and goes on with a trim by the Go client. 
 `TestTextThatADatabaseMayHaveChangedNeedsAFlag` again demands that `C:\\temp` alone is refused, as it first did. Three more of its cases changed from passing to refused, and none the other way.
 `TestAWrongKeyIsRefusedAndNoPrivateOneIsShown` demanded that a private key after a space is refused. Such a file is now read, and the case has become a key with a space inside it.
 The test of `once` after an import gives its pipe `--count`.
+
+## Withdrawals, and the time that a claim states
+
+`TestASilentOwnerIsTakenOverOnlyByACallerWhoAsks` demanded that a claim which says it is two hours old is taken over at once. That was [the bug](bugs/skewed-clocks-took-over-live-owners.md).
+It now demands the opposite, and that each such claim is taken over after a real silence.
+
+`TestNoCopyOfARequestClaimsAfterItsCallHasLetGo` and `TestAReleaseStopsALateClaimAndSparesAnothersRun` demanded that a withdrawal on an unclaimed name uses up a fencing number, by the record that [bound the name](bugs/withdrawal-bound-the-empty-request.md).
+The late claim must still be refused, and the next run must now have the number 1. The first test's case has moved to `TestAWithdrawalBindsNoRequestAndARepeatStoresNothing`.

@@ -58,27 +58,25 @@ func TestASilentOwnerIsTakenOverOnlyByACallerWhoAsks(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 3})
 	forEach(t, clients, func(t *testing.T, name string) {
 		d := c.driver(t, name)
-		for body, overdue := range map[string]bool{
-			"me at " + ago(2*time.Hour): true,
-			"me at " + ago(9*time.Hour) + " for 1000 ms from " + ago(2*time.Hour):     true,
-			"me at " + ago(9*time.Hour) + " for 1000 ms from " + ago(time.Minute):     false,
-			"me at " + ago(9*time.Hour) + " for 10800000 ms from " + ago(2*time.Hour): false,
+		// The times that a claim states come from another clock, so they count for nothing. Its lease does.
+		for body, leased := range map[string]bool{
+			"me at " + ago(2*time.Hour): false,
+			"me at " + ago(9*time.Hour) + " for 1000 ms from " + ago(2*time.Hour):     false,
+			"me at " + ago(9*time.Hour) + " for 10800000 ms from " + ago(4*time.Hour): true,
 			"me at " + ago(-9*time.Hour): false,
 			"me at 7":                    false,
 		} {
-			job := name + " " + body
+			job, silence := name+" "+body, map[bool]time.Duration{false: time.Hour, true: 100 * time.Millisecond}[leased]
 			d.propose(job+"/once/0", firstClaim(body)).is(t, "won")
-			if d.inProgress(t, job, 1); overdue {
-				d.leasing(job, time.Hour, patience).running(t, 2).end("return", "v").result().is(t, "ran", "v", "2")
-				continue
-			}
+			d.inProgress(t, job, 1)
 			eventually(t, job+" is in progress", func() bool {
-				r := d.leasing(job, time.Hour, brief/2).result()
+				r := d.leasing(job, silence, brief/2).result()
 				return r.kind() != "Unavailable" && r.kind() != "OutcomeUnknown" && r.is(t, "InProgress", "1") != nil
 			})
+			if !leased {
+				d.leasing(job, brief, patience).running(t, 2).end("return", "v").result().is(t, "ran", "v", "2")
+			}
 		}
-		// A time that is of no use is made up for by waiting.
-		d.leasing(name+" me at 7", brief, patience).running(t, 2).end("return", "v").result().is(t, "ran", "v", "2")
 		for _, silence := range []time.Duration{0, -time.Second, 30 * time.Millisecond, 8 * 24 * time.Hour} {
 			d.leasing(name, silence, patience).result().is(t, "Invalid")
 		}

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
@@ -128,13 +129,16 @@ func TestAReleaseStopsALateClaimAndSparesAnothersRun(t *testing.T) {
 
 		var late *http.Request
 		job := keptBack(" is late", func(_ string, begin *http.Request) { late = begin })
-		c.awaitDecision(t, job+"/once/0")
+		eventually(t, "the withdrawal is stored", func() bool {
+			page, err := c.direct.ListPage(t.Context(), client.ListQuery{Prefix: job + "/once/"})
+			return err == nil && len(page.Decisions) > 0
+		})
 		answer := httptest.NewRecorder()
 		late.Body = http.NoBody
-		if f.servers[0].Config.Handler.ServeHTTP(answer, late); !strings.Contains(answer.Body.String(), `"released"`) {
+		if f.servers[0].Config.Handler.ServeHTTP(answer, late); !strings.Contains(answer.Body.String(), "withdrawn") {
 			t.Errorf("the late claim got %d %s", answer.Code, answer.Body)
 		}
-		other.once(job, 0, patience).running(t, 2)
+		other.once(job, 0, patience).running(t, 1)
 
 		job = keptBack(" has a rival", func(job string, _ *http.Request) { other.once(job, 0, patience).running(t, 1) })
 		d.begin("close", 0).result().is(t, "closed")
