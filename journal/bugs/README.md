@@ -467,3 +467,5 @@ Found in release 0.2.0:
 - [A repeated campaign won beside a rival](repeated-campaign-won-beside-a-rival.md)
 - [A node read in a tight loop after a waiter of `once` hung up](once-spun-after-a-waiter-hung-up.md)
 - [After an import, an owner that was taken over replaced a name's result](deposed-owner-replaced-an-imported-result.md)
+- [A node outside its group could never read a chain](distant-node-never-read-a-chain.md)
+- [A retired chain answered a retry after its `410`](retired-chain-answered-a-retry.md)

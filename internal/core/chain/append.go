@@ -96,6 +96,9 @@ func (c *Chain) Append(s Slots, appends []Append) ([]Answer, error) {
 			return r.answers, err
 		}
 	}
+	if err := c.forgetRetired(s, r); err != nil {
+		return r.answers, err
+	}
 	r.answerFrom(c.Head)
 	if err := c.Record(s); err != nil {
 		return r.answers, err
@@ -108,6 +111,21 @@ func (c *Chain) Append(s Slots, appends []Append) ([]Answer, error) {
 		return r.answers, nil
 	}
 	return r.answers, c.propose(s, r, next)
+}
+
+// forgetRetired keeps a remembered Head from answering retries after its slot has been retired.
+func (c *Chain) forgetRetired(s Slots, r round) error {
+	isRetry := func(a Append) bool { return c.Head.answer(a).Outcome != Open }
+	if !slices.ContainsFunc(r.appends, isRetry) {
+		return nil
+	}
+	state, _, err := c.read(s, c.Head.Index)
+	for i, a := range r.open {
+		if state == Gone && isRetry(a) {
+			r.answers[i] = Answer{Outcome: Forgotten}
+		}
+	}
+	return err
 }
 
 // lookUp answers the appends whose keys have records.

@@ -10,6 +10,7 @@ package chain
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/verdict-project/verdict/internal/core/seal"
@@ -51,9 +52,11 @@ var (
 	ErrBeyondHead = errors.New("the chain has no such entry yet, and its head cannot be trimmed")
 )
 
-// Chain is what one node knows of a chain. It begins with only its Name. It may be copied.
+// Chain is what one node knows of a chain. It begins with only its Name and Width. It may be copied.
 type Chain struct {
 	Name string
+	// Width is how many slots a search reads at once, if that is more than one. A node outside the chain's group has time for few round trips.
+	Width int
 	// Head is the latest batch that is known.
 	Head Batch
 	// Gapless says that no batch is missing between Head and the real head. A restore or a recovery can leave such gaps.
@@ -65,16 +68,39 @@ type Chain struct {
 // NextSlot returns the slot of the batch that follows Head.
 func (c *Chain) NextSlot() string { return c.batchSlot(c.Head.Index + 1) }
 
+// readAll reads the slots of some batches at once.
+func (c *Chain) readAll(s Slots, indexes ...uint64) ([]Slot, error) {
+	ops := make([]Op, len(indexes))
+	for i, index := range indexes {
+		ops[i].Slot = c.batchSlot(index)
+	}
+	return s.Do(ops...)
+}
+
 // read returns the state of a batch's slot, and the batch if that is Decided.
 func (c *Chain) read(s Slots, index uint64) (State, Batch, error) {
-	found, err := s.Do(Op{Slot: c.batchSlot(index)})
+	found, err := c.readAll(s, index)
 	if err != nil {
 		return Undecided, Batch{}, err
-	} else if found[0].State != Decided {
-		return found[0].State, Batch{}, nil
 	}
-	b, err := decodeBatch(index, found[0].Value)
+	return batchIn(index, found[0])
+}
+
+func batchIn(index uint64, found Slot) (State, Batch, error) {
+	if found.State != Decided {
+		return found.State, Batch{}, nil
+	}
+	b, err := decodeBatch(index, found.Value)
 	return Decided, b, err
+}
+
+// spread returns the indexes that part those from low, and below high, into equal shares.
+func (c *Chain) spread(low, high uint64) (indexes []uint64) {
+	shares := uint64(max(c.Width, 1) + 1)
+	for i := uint64(1); i < shares; i++ {
+		indexes = append(indexes, low+(high-low)*i/shares)
+	}
+	return slices.Compact(indexes)
 }
 
 // next returns the index of the first batch that is left after an index, or 0.
@@ -110,33 +136,43 @@ func (c Chain) Fits(slot, value string) bool {
 	}
 }
 
-// probe reads the slot of a batch beyond Head, and adopts the batch if there is one.
-func (c *Chain) probe(s Slots, index uint64) (State, error) {
-	state, b, err := c.read(s, index)
-	if state == Decided && err == nil {
-		err = c.adopt(b)
+// probe reads the slots of some batches beyond Head, which are in order. It returns how many of the first are decided or retired,
+// and the state of the last that it has looked at. It adopts the batches.
+func (c *Chain) probe(s Slots, indexes ...uint64) (taken int, state State, _ error) {
+	found, err := c.readAll(s, indexes...)
+	for ; err == nil && taken < len(found); taken++ {
+		var b Batch
+		if state, b, err = batchIn(indexes[taken], found[taken]); state != Decided && state != Gone {
+			break
+		} else if state == Decided && err == nil {
+			err = c.adopt(b)
+		}
 	}
-	return state, err
+	return taken, state, err
 }
 
 // gallop returns an index from taken on whose slot is decided or retired, and whose successor was neither at some time
 // during the call. It ends however fast the chain grows, since no slot is read twice.
 func (c *Chain) gallop(s Slots, taken uint64) (uint64, error) {
-	for free, step := uint64(0), uint64(1); free != taken+1; step *= 2 {
-		index := (taken + free) / 2
-		if free == 0 {
-			index = taken + step
+	for free, step := uint64(0), uint64(1); free != taken+1; {
+		var indexes []uint64
+		if free > 0 {
+			indexes = c.spread(taken+1, free)
 		}
-		if index > MaxNumber {
+		for most := min(step, uint64(max(c.Width, 1))); free == 0 && uint64(len(indexes)) < most && taken+step <= MaxNumber; step *= 2 {
+			indexes = append(indexes, taken+step)
+		}
+		if len(indexes) == 0 {
 			return 0, ErrRetired
 		}
-		switch state, err := c.probe(s, index); {
-		case err != nil:
+		count, _, err := c.probe(s, indexes...)
+		if err != nil {
 			return 0, err
-		case state == Decided || state == Gone:
-			taken = index
-		default:
-			free = index
+		} else if count > 0 {
+			taken = indexes[count-1]
+		}
+		if count < len(indexes) {
+			free = indexes[count]
 		}
 	}
 	return taken, nil
@@ -155,7 +191,7 @@ func (c *Chain) Refresh(s Slots) error {
 		if err != nil {
 			return err
 		}
-		switch state, err := c.probe(s, end+1); {
+		switch _, state, err := c.probe(s, end+1); {
 		case err != nil:
 			return err
 		case state == Decided: // just now, and nobody appends before a gap
@@ -179,21 +215,27 @@ func (c *Chain) find(s Slots, number uint64) (Batch, error) {
 	if number <= best.After {
 		low = high - min(high-1, best.After+1-number) // since every batch has an entry
 	}
-	for index := low; number <= best.After && low < high; index = (low + high) / 2 {
-		state, b, err := c.read(s, index)
-		if err == nil && (state == Undecided || state == Void) { // a gap, for which the next batch stands
-			var beyond uint64
-			if beyond, err = c.next(s, index); err == nil {
-				state, b, err = c.read(s, max(beyond, index))
-			}
-		}
-		switch {
-		case err != nil:
+	for indexes := []uint64{low}; number <= best.After && low < high; indexes = c.spread(low, high) {
+		found, err := c.readAll(s, indexes...)
+		if err != nil {
 			return Batch{}, err
-		case state == Decided && number <= b.Last():
-			best, high = b, index
-		default:
-			low = index + 1
+		}
+		for i := 0; i < len(indexes) && indexes[i] < high; i++ {
+			state, b, err := batchIn(indexes[i], found[i])
+			if state == Undecided || state == Void { // a gap, for which the next batch stands
+				var beyond uint64
+				if beyond, err = c.next(s, indexes[i]); err == nil {
+					state, b, err = c.read(s, max(beyond, indexes[i]))
+				}
+			}
+			switch {
+			case err != nil:
+				return Batch{}, err
+			case state == Decided && number <= b.Last():
+				best, high = b, indexes[i]
+			default:
+				low = indexes[i] + 1
+			}
 		}
 	}
 	return best, nil
@@ -203,7 +245,7 @@ func (c *Chain) find(s Slots, number uint64) (Batch, error) {
 const readAhead = 16
 
 // Read returns consecutive entries as one Batch, from the first with at least the number from. It returns none if the head is
-// before that. It returns at most limit, and asks for no more once their size has reached bytes.
+// before that. It returns at most limit, and asks for no more once their size has reached bytes. If time runs out, it returns those that it has.
 func (c *Chain) Read(s Slots, from uint64, limit, bytes int) (page Batch, _ error) {
 	if err := c.Refresh(s); err != nil || max(from, 1) > c.Head.Last() {
 		return page, err
@@ -224,11 +266,9 @@ func (c *Chain) Read(s Slots, from uint64, limit, bytes int) (page Batch, _ erro
 			for i := range min(readAhead, uint64(limit-len(page.Entries)), c.Head.Index-b.Index) {
 				ops = append(ops, Op{Slot: c.batchSlot(b.Index + 1 + i)})
 			}
-			if ahead, err = s.Do(ops...); err != nil {
-				return Batch{}, err
-			}
+			ahead, err = s.Do(ops...)
 		}
-		if len(ahead) == 0 || ahead[0].State != Decided {
+		if err != nil || len(ahead) == 0 || ahead[0].State != Decided {
 			return page, nil
 		} else if b, err = decodeBatch(b.Index+1, ahead[0].Value); err != nil || b.After != page.Last() {
 			return Batch{}, ErrDamaged

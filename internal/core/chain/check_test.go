@@ -37,6 +37,14 @@ var scenarios = []scenario{{
 	budgets: map[string]int{"timeout": 1, "stale": 2},
 	goals:   []string{"trimmed", "a read passes what is gone"},
 }, {
+	name:    "wide",
+	before:  [][]Append{{add("a")}, {add("b")}, {add("c"), add("d")}, {add("e")}, {add("f")}},
+	lost:    []uint64{2},
+	width:   3,
+	nodes:   [][]task{{appending(add("g")), {do: "trim", number: 6}}, {{do: "read", number: 2}}},
+	budgets: map[string]int{"stale": 1},
+	goals:   []string{"trimmed", "a read passes what is gone"},
+}, {
 	name:    "seal",
 	nodes:   [][]task{{appending(add("a")), appending(add("b"))}, {appending(add("b"), Append{Entry: Entry{Key: "a", Value: "other"}})}},
 	before:  [][]Append{{add("a")}},

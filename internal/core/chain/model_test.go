@@ -28,6 +28,7 @@ type scenario struct {
 	name    string
 	before  [][]Append // the batches that exist at the start
 	lost    []uint64   // those of them that a restore has lost
+	width   int
 	nodes   [][]task
 	budgets map[string]int
 	goals   []string
@@ -35,6 +36,7 @@ type scenario struct {
 
 type world struct {
 	tasks [][]task `check:"-"` // which never change
+	fresh Chain
 
 	slots   map[string]string // the decisions, also those that are retired
 	retired seal.Span
@@ -88,7 +90,7 @@ func (s scenario) system() *check.System {
 	budgets := map[string]int{"crash": 0, "timeout": 0, "seal": 0, "stale": 0}
 	maps.Copy(budgets, s.budgets)
 	return &check.System{Name: s.name, Nodes: []string{"cluster"}, Budgets: budgets, Goals: s.goals, IgnoreCapacity: true, NewNode: func(int) check.Node {
-		w := &world{tasks: s.nodes, slots: map[string]string{}, late: map[Op]bool{}, refused: map[string]bool{}}
+		w := &world{tasks: s.nodes, fresh: Chain{Name: names.Name, Width: s.width}, slots: map[string]string{}, late: map[Op]bool{}, refused: map[string]bool{}}
 		var b Batch
 		for i, appends := range s.before {
 			b = Batch{Index: b.Index + 1, After: b.Last()}
@@ -102,7 +104,7 @@ func (s scenario) system() *check.System {
 			}
 		}
 		for range s.nodes {
-			w.nodes = append(w.nodes, node{known: *names})
+			w.nodes = append(w.nodes, node{known: w.fresh})
 		}
 		return w
 	}}
@@ -161,7 +163,7 @@ func (w *world) Act(env *check.Env, action string) {
 			}
 		}
 		if w.run(env, i, true); verb == "crash" {
-			n.known, n.answered = *names, 0
+			n.known, n.answered = w.fresh, 0
 		}
 	default:
 		if w.step(n, j, verb == "stale"); n.done == 1<<len(n.ops)-1 {
@@ -234,7 +236,7 @@ func (w *world) run(env *check.Env, i int, givenUp bool) {
 	case "trim":
 		span, page, err = c.Trim(slots, t.number)
 	}
-	if err == errWaits && !givenUp {
+	if slots.ops != nil && !givenUp {
 		n.ops, n.found, n.done = slots.ops, make([]Slot, len(slots.ops)), 0
 		return
 	}
@@ -261,7 +263,7 @@ func (w *world) run(env *check.Env, i int, givenUp bool) {
 	}
 	if *n = (node{known: c, task: n.task, answered: n.answered}); err != errWaits && n.answered == 1<<len(t.appends)-1 {
 		if n.task, n.answered = n.task+1, 0; n.task == len(w.tasks[i]) {
-			n.known = *names // it matters no more
+			n.known = w.fresh // it matters no more
 		}
 	}
 }
