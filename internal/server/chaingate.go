@@ -92,6 +92,10 @@ func (c *chainCall) append(ctx context.Context) ending {
 	case chain.BeyondHead:
 		return endAs(node.Lost, errBeyondHead)
 	case chain.KeyReused:
+		if got.Number > 0 {
+			return endAs(node.Lost, problem.KeyReused.Because("an identity has appended entry %d with this key and value, and without TLS the node cannot tell "+
+				"whether that was you; if it may have been, do not append it again under another key", got.Number))
+		}
 		return endAs(node.Lost, errKeyReused)
 	case chain.Sealed:
 		return endAs(node.Sealed, errChainEnded)

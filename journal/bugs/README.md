@@ -469,3 +469,4 @@ Found in release 0.2.0:
 - [After an import, an owner that was taken over replaced a name's result](deposed-owner-replaced-an-imported-result.md)
 - [A node outside its group could never read a chain](distant-node-never-read-a-chain.md)
 - [A retired chain answered a retry after its `410`](retired-chain-answered-a-retry.md)
+- [Without TLS, a chain told a winner to append again](chain-told-its-winner-to-append-again.md)

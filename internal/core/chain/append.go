@@ -1,6 +1,10 @@
 package chain
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+)
 
 // Numbers have no gaps and never repeat, since a batch is proposed only for the slot after one that is known, and goes on
 // from that one's last number. No key gets two numbers, since batch n+1 is proposed only after three steps, in this order:
@@ -34,7 +38,7 @@ const (
 	Forgotten                 // it may have had an entry, which is trimmed, retired or lost
 )
 
-// Answer is an Outcome, with the entry's number if that is Appended.
+// Answer is an Outcome, with the entry's number if that is Appended. KeyReused has one if the entry may be the caller's, by [paxos.Unknown].
 type Answer struct {
 	Outcome Outcome
 	Number  uint64
@@ -46,11 +50,13 @@ func (b Batch) answer(a Append) Answer {
 	if i < 0 {
 		return Answer{}
 	}
-	// As with a slot, a key from before TLS belongs to whoever has it.
-	if e := b.Entries[i]; e.Value != a.Value || e.Owner != a.Owner && e.Owner != "" {
+	number, whose := b.After+1+uint64(i), paxos.Whose(a.Owner, b.Entries[i].Owner)
+	if b.Entries[i].Value != a.Value || whose == paxos.Others {
 		return Answer{Outcome: KeyReused}
+	} else if whose == paxos.Unknown {
+		return Answer{KeyReused, number}
 	}
-	return Answer{Appended, b.After + 1 + uint64(i)}
+	return Answer{Appended, number}
 }
 
 // Record gives every key of Head its record, unless the chain is sealed. Append does that itself if need be.

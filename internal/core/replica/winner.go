@@ -60,11 +60,11 @@ func Judge(asked, decided paxos.Proposal, security Security) Outcome {
 		return Lost
 	case security == WithoutTLS && asked.JoinedKey() == decided.JoinedKey():
 		return Won
-	case security == WithoutTLS && asked.Owner == "" && asked.Key == decided.Key:
+	case security == WithoutTLS && asked.Key == decided.Key && paxos.Whose(asked.Owner, decided.Owner) == paxos.Unknown:
 		return Unclear
 	case security == WithoutTLS || asked.Owner == "": // with TLS, only an import has no owner
 		return Lost
-	case decided.Owner == "" && asked.Key == decided.Key:
+	case asked.Key == decided.Key && paxos.Whose(asked.Owner, decided.Owner) == paxos.Own:
 		return Won
 	case decided.IsJoined() && asked.Key == decided.JoinedKey() && security != AlwaysTLS:
 		return Unclear
