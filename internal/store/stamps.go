@@ -7,6 +7,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/stamps"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/datadir"
 )
 
 // stampsKey holds the cluster's id, the last flush at which the store had been found behind, and a stamps.Book.
@@ -29,6 +30,17 @@ func (s *Store) Stamps(disk uint64) (stamps.Book, error) {
 		book = book.Renewed(rand.Uint64() | 1)
 	}
 	return book, nil
+}
+
+// SaveStamps commits the book alone. It may use the reserve of free space, since a node whose disk is too full to vote is still a witness.
+func (s *Store) SaveStamps(book *stamps.Book) error {
+	s.awaitCheckpoint()
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if err := s.checkRoom(datadir.StampReserveBytes, 0); err != nil {
+		return err
+	}
+	return s.confirm(func(f *draft) { s.putStamps(f, book) })
 }
 
 func (s *Store) putStamps(f *draft, book *stamps.Book) {

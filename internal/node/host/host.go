@@ -113,7 +113,7 @@ func (rs *Replicas) report(err error) (again bool) {
 		// If the node ended, its supervisor would start it on the empty mount point, and the volume would then count as old.
 		rs.node.Log.Error("the data directory has gone; this node only passes requests on until it is back", "error", err)
 	default:
-		rs.node.failed <- fmt.Errorf("the store failed: %w", err)
+		rs.Fail(fmt.Errorf("the store failed: %w", err))
 		return false
 	}
 	return true
@@ -286,28 +286,32 @@ func (h *host) fail(err error) {
 	}
 }
 
-// lastMapPatience is how long a stopping node waits to store a map that it has just learned. If that map removes it,
-// there may be nobody to tell it again.
-const lastMapPatience = 2 * time.Second
+// lastWritesPatience is how long a stopping node waits to store the stamps and the map that it has just learned. If that
+// map removes it, there may be nobody to tell it again.
+const lastWritesPatience = 2 * time.Second
 
 // run keeps the replicas going until ctx ends or the store fails, and then stops them.
 func (h *host) run(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	h.tasks.Go(func() { h.flusher.run(ctx) })
+	flushed, followed := make(chan struct{}), make(chan struct{})
+	h.tasks.Go(func() { h.flusher.run(ctx); close(flushed) })
 	h.tasks.Go(func() { h.repair.Run(ctx, (&catchUpReporter{host: h}).update) })
 	h.tasks.Go(func() { h.watchCondition(ctx) })
 	h.tasks.Go(func() { h.scrub(ctx) })
 	h.tasks.Go(func() { h.probeDisk(ctx) })
 	h.tasks.Go(func() { h.mergeSurvivors(ctx) })
-	followed := make(chan struct{})
 	h.tasks.Go(func() { h.followMap(ctx); close(followed) })
 	h.tasks.Go(func() { h.makeRoomIfFull(ctx) })
 	select {
 	case <-ctx.Done():
-		select {
-		case <-followed:
-		case <-time.After(lastMapPatience):
+		impatient, stop := context.WithTimeout(context.Background(), lastWritesPatience)
+		defer stop()
+		for _, written := range []chan struct{}{followed, flushed} {
+			select {
+			case <-written:
+			case <-impatient.Done():
+			}
 		}
 	case err = <-h.fault:
 	case err = <-h.store.Failed():

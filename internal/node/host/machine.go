@@ -105,6 +105,14 @@ func New(m *mesh.Mesh, keeper *gossip.Keeper, cfg Config) *Replicas {
 // Failed delivers the error that stopped the replicas for good, such as a failed flush.
 func (rs *Replicas) Failed() <-chan error { return rs.node.failed }
 
+// Fail has Failed deliver an error, unless one is waiting there.
+func (rs *Replicas) Fail(err error) {
+	select {
+	case rs.node.failed <- err:
+	default:
+	}
+}
+
 // HasStore reports whether the store is open.
 func (rs *Replicas) HasStore() bool { return rs.host.Load() != nil }
 

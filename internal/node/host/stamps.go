@@ -17,8 +17,13 @@ import (
 // A node's part in proving that a disk was put back. The rules are in package stamps. Greetings go through the links' peer.Gate,
 // and the book is saved with a flush that the replicas need anyway, or by itself on an idle node.
 
-// stampInterval is how often the book is saved. A peer holds proof against a snapshot within about three of these.
-const stampInterval = time.Second
+const (
+	// stampInterval is the longest time from the start of one saving of the book to the next, however long that one took.
+	// A peer holds proof against a snapshot within about three of these.
+	stampInterval = time.Second
+	// stampsRipe is from when a flush takes the book along. So a node with any load needs no commit for the book alone.
+	stampsRipe = stampInterval * 3 / 4
+)
 
 var errDisproved = errors.New("this node's disk was put back to an earlier moment")
 
@@ -49,8 +54,8 @@ type stampBook struct {
 	mu     sync.Mutex
 	keeper *stamps.Keeper
 
-	// Only the flusher uses these: when the book is next to be saved, and whether it has been since the store opened.
-	due     time.Time
+	// Only the flusher uses these: when the book was last taken to be saved, and whether it has been saved since the store opened.
+	taken   time.Time
 	written bool
 }
 
@@ -109,7 +114,7 @@ type admission struct {
 	admitted bool
 }
 
-// admits reports whether a connection's messages count. A node that sends no greeting has no open store, or runs release 0.3.0.
+// admits reports whether a connection's messages count. A node that sends no greeting has no open store.
 //
 // A connection that was admitted stays so while it names the same disk. The other lane may have overtaken it, but
 // no snapshot can go on with a connection that has carried more since.
@@ -147,22 +152,30 @@ func (b *stampBook) hear(from uint32, theirs stamps.Greeting) bool {
 
 // next returns the book that a flush is to save, or nil. The first flush always saves it, so that a new id is durable before any replica has caught up.
 func (b *stampBook) next() *stamps.Book {
-	now, first := time.Now(), !b.written
-	if now.Before(b.due) && !first {
+	if b.written && time.Since(b.taken) < stampsRipe {
 		return nil
 	}
-	b.due = now.Add(stampInterval)
+	return b.latest()
+}
+
+// timeLeft returns how long the book can still wait for a flush.
+func (b *stampBook) timeLeft() time.Duration { return time.Until(b.taken.Add(stampInterval)) }
+
+// latest returns the book to save now, or nil if it has no news.
+func (b *stampBook) latest() *stamps.Book {
+	now := time.Now()
+	b.taken = now
 	neighbours := b.host.node.Neighbours()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	// A process that is resumed from a snapshot draws the same random numbers again, but seldom in the same nanosecond.
-	if book, news := b.keeper.Next(neighbours, rand.Uint32()^uint32(now.Nanosecond())); news || first {
+	if book, news := b.keeper.Next(neighbours, rand.Uint32()^uint32(now.Nanosecond())); news || !b.written {
 		return &book
 	}
 	return nil
 }
 
-// saved takes the result of next, once that is durable.
+// saved takes the result of next or latest, once that is durable.
 func (b *stampBook) saved(book *stamps.Book) {
 	if book == nil {
 		return

@@ -11,9 +11,10 @@ import (
 // Free space that is reserved for checkpoints, and for the work that frees room. On a small disk the reserves are scaled down,
 // so that ReserveBytes is at most a quarter of the disk.
 const (
-	ReserveBytes     = 256 << 20 // longer logs, checkpoints, markers, and a table that is written again
-	OpenReserveBytes = 32 << 20  // the table that the logs become
-	LogReserveBytes  = 1 << 20   // one small commit, with which the log may grow
+	ReserveBytes      = 256 << 20 // longer logs, checkpoints, markers, and a table that is written again
+	OpenReserveBytes  = 32 << 20  // the table that the logs become
+	StampReserveBytes = 8 << 20   // small commits that go on and on, with which the log may grow by its largest step
+	LogReserveBytes   = 1 << 20   // one small commit, with which the log may grow
 )
 
 // ScaleReserve returns what a reserve comes to on a disk of some size.

@@ -243,6 +243,14 @@ func (c *lastingCounter) syncIfDue() {
 	if c.unsynced = began.Before(c.nextSync); c.unsynced {
 		return
 	}
+	c.sync()
+	c.nextSync = began.Add(syncPause(time.Since(began)))
+}
+
+// syncPause returns the time from the start of one sync to the next.
+func syncPause(took time.Duration) time.Duration { return min(syncShare*took, longestUnsynced) }
+
+func (c *lastingCounter) sync() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, f := range c.files {
@@ -250,7 +258,6 @@ func (c *lastingCounter) syncIfDue() {
 			_ = f.SyncData()
 		}
 	}
-	c.nextSync = began.Add(syncShare * time.Since(began))
 }
 
 // restore writes the counter anew where it has gone, as when /var/tmp is cleaned.
