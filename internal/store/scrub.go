@@ -10,6 +10,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/background"
+	"github.com/verdict-project/verdict/internal/store/codec"
 	"github.com/verdict-project/verdict/internal/store/datadir"
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/iblt"
@@ -188,9 +189,27 @@ func (sc *scrubber) checkGroup(g *Group) error {
 		return errRestated
 	}
 	if err == nil && (count != wantCount || digest != wantDigest) {
-		return sc.store.use(func() error { return g.unsound(count, digest, wantCount, wantDigest) })
+		return sc.store.use(func() error { return sc.confirmUnsound(g) })
 	}
 	return err
+}
+
+// confirmUnsound reads a group afresh, from one snapshot. So no slip in following the writes beside a long read can condemn a store.
+func (sc *scrubber) confirmUnsound(g *Group) error {
+	var count, wantCount uint64
+	var digest, wantDigest iblt.Digest
+	quick := sc.store.newPacer(sc.ctx)
+	err := g.iterate("", func(r *records) error {
+		wantCount, wantDigest, r.hidden = r.count, r.digest, r.deleted
+		for r.Next() && quick.spend(len(r.Value())) {
+			count, digest = count+1, digest.Plus(iblt.Hash(codec.TextOf(r.Slot()), r.Value()))
+		}
+		return nil
+	})
+	if err != nil || quick.stopped() != nil || count == wantCount && digest == wantDigest {
+		return err
+	}
+	return g.unsound(count, digest, wantCount, wantDigest)
 }
 
 func (sc *scrubber) storePlaceIfDue() {

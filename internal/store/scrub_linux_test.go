@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/vfs"
@@ -160,5 +161,21 @@ func TestTheScrubMendsABadSectorInALogOrTheManifest(t *testing.T) {
 				m.expectDecided(0, 12)
 			})
 		}
+	}
+}
+
+func TestTheScrubFindsNoFaultInALogThatAnErasureHasShortened(t *testing.T) {
+	m := newMachine(t, t.TempDir())
+	m.voteBulky(0, 16_000)
+	long := m.longestLog().Size()
+	m.mark(seal.Retired, seal.Prefix("orders/0"), 0)
+	if m.awaitErasure(); m.longestLog().Size() >= long {
+		t.Fatal("no log was shortened")
+	}
+	manifest, err := os.Stat(m.file("MANIFEST"))
+	must(t, err)
+	must(t, m.Scrub(t.Context(), 0))
+	if now, err := os.Stat(m.file("MANIFEST")); err != nil || !os.SameFile(manifest, now) || !now.ModTime().Equal(manifest.ModTime()) {
+		t.Errorf("sound files were mended (%v)", err)
 	}
 }

@@ -11,15 +11,16 @@ import (
 )
 
 // Checker returns a function that checks, on the device, the commits that the current file has now, and both end markers.
+// It looks for each marker where the file ends, as a start would, and not where the log believes that it does.
 // It may run beside the log's other calls, but can then fail for no fault.
 func (l *Log) Checker() func(disk vfs.FS, pace func(bytes int)) error {
-	dir, lineage, sizes := l.dir, l.lineage, l.size
+	dir, lineage := l.dir, l.lineage
 	var written [len(Names)]int64
 	written[l.current] = l.written
 	return func(disk vfs.FS, pace func(int)) (err error) {
 		for i, name := range Names {
 			err = cmp.Or(err, failstop.CheckUncached(disk, disk.PathJoin(dir, name), pace, func(file *io.SectionReader) bool {
-				return holdsEntries(file, 0, written[i], lineage) && holdsEntries(file, sizes[i]-markerBytes, markerBytes, lineage)
+				return holdsEntries(file, 0, written[i], lineage) && holdsEntries(file, max(file.Size()-markerBytes, 0), markerBytes, lineage)
 			}))
 		}
 		return err
