@@ -19,11 +19,14 @@ const release020 = "08945625"
 
 const release030 = "b3510931"
 
+// release040 is the first that may run beside this build.
+const release040 = "8837d4f1"
+
 // forEachBooks runs a test on the scene of keepBooks, as each release that has it recorded it.
 func forEachBooks(t *testing.T, test func(*testing.T, *cluster)) {
 	heavy.Skip(t)
 	t.Parallel()
-	for _, release := range []string{release020, release030} {
+	for _, release := range []string{release020, release030, release040} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			test(t, unpack(t, "testdata/"+release+"/books.zip"))

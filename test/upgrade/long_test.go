@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
 
@@ -55,9 +56,13 @@ func TestEveryReleaseIsUpgradedInPlace(t *testing.T) {
 		for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
 			t.Run("under load until "+signal.String(), func(t *testing.T) { upgradeUnderLoad(t, binary, signal) })
 		}
-		if speaksProtocol4(release) {
-			t.Run("one node too early", func(t *testing.T) { upgradeOneNode(t, binary) })
-		} else {
+		switch {
+		case speaksProtocol4(release):
+			t.Run("one node too early", func(t *testing.T) { upgradeOneNode(t, binary, "speaks peer protocol 4 and this one", "this build reads format 4") })
+		case release == release020 || release == release030:
+			t.Run("one node too early", func(t *testing.T) { upgradeOneNode(t, binary, "runs a release before 0.4.0", "holds data in format") })
+		default:
+			t.Run("one node too late", func(t *testing.T) { startOneOldNode(t, binary) })
 			t.Run("one node at a time", func(t *testing.T) { upgradeInTurn(t, binary, release) })
 			t.Run("one node at a time under load", func(t *testing.T) { upgradeInTurnUnderLoad(t, binary) })
 		}
@@ -98,23 +103,52 @@ func upgradeUnderLoad(t *testing.T, binary string, signal syscall.Signal) {
 	c.expectUpgrade()
 }
 
-func upgradeOneNode(t *testing.T, binary string) {
+func upgradeOneNode(t *testing.T, binary, refusesPeers, refusesData string) {
 	c := newCluster(t, binary)
 	c.found(false)
 	c.end(syscall.SIGTERM, "a")
 	c.binary = localtest.Binary(t)
 	c.start("a")
-	c.until("a refuses the old nodes", func() bool { return strings.Contains(c.log('a'), "speaks peer protocol 4 and this one") })
+	c.until("a refuses the old nodes", func() bool { return strings.Contains(c.log('a'), refusesPeers) })
 	c.expect('a', answer{"", "between", "k", "new", http.StatusServiceUnavailable, ""})
 	c.win("", "between", "k", "old")
 	c.end(syscall.SIGTERM, "abc")
 
 	c.binary = binary
 	c.start("a")
-	c.until("the old release refuses converted data", func() bool { return strings.Contains(c.log('a'), "this build reads format 4") })
+	c.until("the old release refuses converted data", func() bool { return strings.Contains(c.log('a'), refusesData) })
 	c.end(syscall.SIGKILL, "a")
 	c.binary = localtest.Binary(t)
 	c.expectUpgrade()
+}
+
+// awaitLevel waits until the map has this build's level, at each node.
+func (c *cluster) awaitLevel(names string) {
+	for _, name := range names {
+		c.until("the map's format has risen", func() bool {
+			_, file := c.ask(name, "GET", "/v1/cluster", answer{})
+			return strings.Contains(file, fmt.Sprint("format: ", topology.Level))
+		})
+	}
+}
+
+// startOneOldNode sets a machine up again from an old image, after the upgrade has ended.
+func startOneOldNode(t *testing.T, binary string) {
+	c := newCluster(t, binary)
+	c.found(false)
+	c.win("", "before", "k", "v")
+	c.end(syscall.SIGTERM, "abc")
+	c.binary = localtest.Binary(t)
+	c.start("abc")
+	c.awaitLevel("abc")
+	c.end(syscall.SIGKILL, "a")
+	c.check(os.RemoveAll(c.path("a/data")))
+	c.binary = binary
+	c.start("a")
+	c.until("the others refuse it", func() bool { return strings.Contains(c.log('b')+c.log('c'), "cannot read the cluster's map") })
+	c.until("it says why", func() bool { return strings.Contains(c.log('a'), "upgrade verdict") })
+	c.expect('a', answer{"", "before", "k", "v", http.StatusServiceUnavailable, ""})
+	c.win("", "after", "k", "v")
 }
 
 // upgradeInTurn has every majority of old and new nodes decide, and each node catch up from the other release.
@@ -133,13 +167,20 @@ func upgradeInTurn(t *testing.T, binary, release string) {
 		c.start(string(name))
 		c.awaitReady("abc")
 
+		last := name == 'c' // after which the map's format rises
+		if last {
+			c.awaitLevel("abc")
+		}
 		c.end(syscall.SIGTERM, string(name))
 		format := c.diskFormat()
 		c.binary = binary
-		if c.start(string(name)); c.diskFormat() == format {
-			c.awaitReady("abc")
-		} else {
+		switch c.start(string(name)); {
+		case c.diskFormat() != format:
 			c.until("the old release refuses the data", func() bool { return strings.Contains(c.log(name), "holds data in format") })
+		case last:
+			<-c.running[name].Exited()
+		default:
+			c.awaitReady("abc")
 		}
 		c.end(syscall.SIGKILL, string(name))
 		c.binary = localtest.Binary(t)

@@ -96,7 +96,7 @@ func TestTheRecordedDataOfEveryReleaseOpensWhole(t *testing.T) {
 	heavy.Skip(t)
 	t.Parallel()
 	fixtures, _ := filepath.Glob("testdata/*/*.zip")
-	if len(fixtures) < 2*len(scenesOf(firstRelease))+len(scenesOf(release020))+len(scenesOf(release030)) {
+	if len(fixtures) < 2*len(scenesOf(firstRelease))+len(scenesOf(release020))+len(scenesOf(release030))+len(scenesOf(release040)) {
 		t.Fatalf("only these are recorded: %q", fixtures)
 	}
 	for _, fixture := range fixtures {

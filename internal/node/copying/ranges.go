@@ -11,9 +11,9 @@ import (
 // A replica that has to scan its source says with each pull what it holds of the next names, so that it is sent only the
 // rest (store/ranges.go). It has to read its disk for that, which is the first half of such a fetch.
 
-// comparesRanges reports whether a fetch from a seat begins so. Release 0.3.0 reads no ranges, as it reads no runs.
+// comparesRanges reports whether a fetch from a seat begins so.
 func (g *Group) comparesRanges(seat paxos.Seat) bool {
-	return g.disk.Count() > 0 && store.HasBegunScan(g.replica.Header().Cursors[seat]) && g.node.Links.ReadsRuns(g.replica.Holder(seat))
+	return g.disk.Count() > 0 && store.HasBegunScan(g.replica.Header().Cursors[seat])
 }
 
 // putsScanOff reports whether a voter should wait before it scans a seat that has only just caught up. That seat counts

@@ -76,8 +76,7 @@ func (c *RollCall) Back(w replica.Attestation) error {
 			return errUnbacked
 		}
 		got := <-c.answers
-		// Release 0.3.0 answers with an error. It has no stamps, and must not hold up a listing.
-		c.answered[got.From], c.awaited[got.From] = !errors.Is(got.Err, mesh.ErrSilent) && string(got.Body) != noStamps, false
+		c.answered[got.From], c.awaited[got.From] = got.Err == nil && string(got.Body) != noStamps, false
 	}
 	// The answers that come after a disproof pass the gate again.
 	if c.book == nil || c.book != c.node.gate.book.Load() || c.book.disproved.Load() != nil {

@@ -53,6 +53,9 @@ func (m *Mesh) Connect(peers *peer.Network) {
 // Up reports whether the link to a node is up.
 func (m *Mesh) Up(id uint32) bool { return m.Links.Up(id) }
 
+// CarriesBulk reports whether the link to a node is up, and makes progress with large messages too.
+func (m *Mesh) CarriesBulk(id uint32) bool { return m.Links.Up(id) && !m.Links.BulkStalls(id) }
+
 // FailureDetector is what a [peer.Network] knows of the links to other nodes.
 type FailureDetector interface {
 	Up(node uint32) bool
@@ -61,7 +64,7 @@ type FailureDetector interface {
 	NoteLeisure(spare bool, next time.Duration)
 	BrokeWithin(node uint32, while time.Duration) bool
 	Process(node uint32) uint64
-	ReadsRuns(node uint32) bool
+	BulkStalls(node uint32) bool
 	RoundTrip(node uint32) time.Duration
 	LongestTimeout() time.Duration
 	Queueing() time.Duration

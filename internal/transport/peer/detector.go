@@ -242,6 +242,7 @@ type pulse struct {
 	asked  instant // our latest Sent
 	proven instant // the latest of ours that was echoed
 	missed int     // beats spent waiting for proven to advance
+	since  instant // the first of ours that was sent while none awaited its echo
 
 	theirs  instant // their latest Sent
 	arrived instant // when it came
@@ -255,6 +256,9 @@ type pulse struct {
 
 func (p *pulse) send(now instant, ask bool) stamps {
 	s := stamps{Echo: p.theirs, Held: time.Duration(now - p.arrived), Receiving: p.partial}
+	if ask && !p.waiting() {
+		p.since = now
+	}
 	if ask {
 		s.Sent, p.asked = now, now
 	}
@@ -280,6 +284,14 @@ func (p *pulse) receive(s stamps, now instant) (advances bool) {
 }
 
 func (p *pulse) waiting() bool { return p.asked > p.proven }
+
+// lag returns for about how long the oldest frame has awaited its echo.
+func (p *pulse) lag(now instant) time.Duration {
+	if !p.waiting() {
+		return 0
+	}
+	return time.Duration(now - max(p.proven, p.since))
+}
 
 // beat returns the number of beats for which an echo has now been awaited.
 func (p *pulse) beat() int {

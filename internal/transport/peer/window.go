@@ -268,6 +268,25 @@ func (n *Network) BulkReceived(node uint32) int64 {
 	return l.conn.frames.total.Load()
 }
 
+// bulkStall is more than a sound link takes to echo a frame, which may wait for a beat at the other end.
+const bulkStall = 2*Beat + maxDistance
+
+// BulkStalls reports whether a bulk message to a node would now arrive late, or never. The node may be Up all the same,
+// since beats are small: a link that is slow, or drops large packets, still carries them.
+func (n *Network) BulkStalls(node uint32) bool {
+	r := n.find(node)
+	if r == nil {
+		return false
+	}
+	l := r.links[Bulk]
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.conn == nil {
+		return r.bulkBroke.Load() > max(int64(n.now())-int64(2*dialTimeout), 0)
+	}
+	return l.conn.pulse.lag(n.now()) > bulkStall
+}
+
 // Underway reports whether a bulk message that was sent to a node at some time may still be on its way there, or a
 // reply that the node sent within patience of that on its way back. It is false once the connection has broken.
 func (n *Network) Underway(node uint32, sent time.Time, patience time.Duration) bool {
