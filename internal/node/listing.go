@@ -95,8 +95,7 @@ func (rd *RecordReader) gather(group uint32, excerptAt func(holder uint32) excer
 			unasked, pending = unasked[1:], pending+1
 		}
 	}
-	var excerpts []excerpt
-	var attestations []replica.Attestation
+	excerpts, attestations := map[seal.Digest][]excerpt{}, map[seal.Digest][]replica.Attestation{}
 	var failures strings.Builder
 	ask(paxos.Majority(len(rd.node.Map().Groups[group])))
 	for slow := time.After(spareAfter); pending > 0; {
@@ -107,15 +106,18 @@ func (rd *RecordReader) gather(group uint32, excerptAt func(holder uint32) excer
 			if pending--; got.err != nil {
 				fmt.Fprintf(&failures, "; node %s: %v", rd.nameOf(got.from), got.err)
 			} else {
-				excerpts, attestations = append(excerpts, got.excerpt), append(attestations, got.attestation)
+				excerpts[got.kind], attestations[got.kind] = append(excerpts[got.kind], got.excerpt), append(attestations[got.kind], got.attestation)
 			}
-			if replica.Conclusive(attestations) {
-				return excerpts, nil
+			if replica.Conclusive(attestations[got.kind]) {
+				return excerpts[got.kind], nil
 			}
 			if got.err != nil || pending == 0 {
 				ask(1)
 			}
 		}
+	}
+	if len(excerpts) > 1 {
+		return nil, fmt.Errorf("a retirement is under way in group %d%s", group, &failures)
 	}
 	return nil, fmt.Errorf("group %d has no majority of voting replicas in reach%s", group, &failures)
 }
@@ -125,12 +127,14 @@ type excerptReply struct {
 	excerpt
 	from uint32
 	err  error
+	// kind, if set, is what the replica has retired. A majority must then be of one kind.
+	kind seal.Digest
 }
 
 func (rd *RecordReader) excerptAt(ctx context.Context, holder uint32, r Range) excerptReply {
 	answer, err := rd.node.mesh.RPC.Ask(ctx, holder, topicExcerpt, r.encode())
 	e, malformed := decodeExcerpt(answer)
-	return excerptReply{e, holder, cmp.Or(err, malformed)}
+	return excerptReply{excerpt: e, from: holder, err: cmp.Or(err, malformed)}
 }
 
 // mergeExcerpts returns the slots up to next, which is as far as every

@@ -53,7 +53,7 @@ func (rd *RecordReader) RanWithoutTLS(ctx context.Context, group uint32) (bool, 
 			answer, err := rd.node.mesh.RPC.Ask(ctx, holder, topicPlainText, wire.AppendUint(nil, uint64(group)))
 			r := wire.NewReader(answer)
 			e := excerpt{attestation: replica.ReadAttestation(&r), plainText: r.Bool()}
-			return excerptReply{e, holder, cmp.Or(err, r.Finish())}
+			return excerptReply{excerpt: e, from: holder, err: cmp.Or(err, r.Finish())}
 		})
 		if err != nil {
 			return false, err

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -42,9 +41,6 @@ func (rd *RecordReader) TablePiece(ctx context.Context, group uint32, after stri
 		excerpts, err := rd.gatherSorted(ctx, group, after+"\x00")
 		if err != nil {
 			return nil, "", err
-		}
-		if slices.ContainsFunc(excerpts, func(e excerpt) bool { return e.retired.Retired().Digest() != excerpts[0].retired.Retired().Digest() }) {
-			return nil, "", fmt.Errorf("a retirement is under way in group %d", group)
 		}
 		if decisions, next, err = rd.appendDecided(ctx, decisions, excerpts); err != nil {
 			return nil, "", err
@@ -146,7 +142,7 @@ func mergeSorted(excerpts []excerpt, visit func(slot string, records [][]byte) e
 	}
 }
 
-// gatherSorted returns the first records from a slot on, of a majority. Each excerpt has all the markers of its replica as retired.
+// gatherSorted returns the first records from a slot on, of a majority that has retired the same. Each excerpt has all the markers of its replica as retired.
 func (rd *RecordReader) gatherSorted(ctx context.Context, group uint32, from string) ([]excerpt, error) {
 	question := wire.AppendString(wire.AppendUint(nil, uint64(group)), from)
 	return rd.gather(group, func(holder uint32) excerptReply {
@@ -160,7 +156,7 @@ func (rd *RecordReader) gatherSorted(ctx context.Context, group uint32, from str
 		if e.more && size == 0 {
 			r.Fail()
 		}
-		return excerptReply{e, holder, cmp.Or(err, r.Finish())}
+		return excerptReply{e, holder, cmp.Or(err, r.Finish()), e.retired.Retired().Digest()}
 	})
 }
 

@@ -166,9 +166,10 @@ func TestTheScrubMendsABadSectorInALogOrTheManifest(t *testing.T) {
 
 func TestTheScrubFindsNoFaultInALogThatAnErasureHasShortened(t *testing.T) {
 	m := newMachine(t, t.TempDir())
-	m.voteBulky(0, 16_000)
+	m.voteBulky(0, 3000)
+	m.voteBulky(1, 3000) // both logs are long, so the last that the erasure wipes is shortened
 	long := m.longestLog().Size()
-	m.mark(seal.Retired, seal.Prefix("orders/0"), 0)
+	m.mark(seal.Retired, seal.Prefix("orders/00000"), 0)
 	if m.awaitErasure(); m.longestLog().Size() >= long {
 		t.Fatal("no log was shortened")
 	}

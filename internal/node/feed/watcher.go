@@ -191,7 +191,12 @@ func (w *watcher) steady(t time.Time) time.Time {
 	return w.began.Add(min(t.Sub(w.began), t.Round(0).Sub(w.began)))
 }
 
+// give is the only way by which decisions reach the watcher. It drops those that are retired, which a queue or a replica
+// with a bad disk may still hold. The next cursor comes with that retirement.
 func (w *watcher) give(decisions []replica.Entry) bool {
+	if retired := w.source.retired.everywhere(); retired != nil {
+		decisions = slices.DeleteFunc(decisions, func(e replica.Entry) bool { return retired.Stage(e.Slot) == seal.Retired })
+	}
 	if len(decisions) == 0 {
 		return true
 	}
