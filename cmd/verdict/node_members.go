@@ -163,7 +163,7 @@ func waitingFor(p members.Progress) (hint string) {
 			"If it will not come, remove or replace it.\n", p.Silent[0], startingANode)
 	}
 	for _, name := range p.Faulty {
-		hint += fmt.Sprintf("Waiting for node %s, whose disk is full, hangs or is not open, or which is drained. If that lasts, remove or replace it.\n", name)
+		hint += fmt.Sprintf("Waiting for node %s, whose disk lacks room, hangs or is not open, or which is drained. If that lasts, remove or replace it.\n", name)
 	}
 	for _, name := range p.Blocking {
 		hint += fmt.Sprintf("Waiting for node %s, which is down. Some seats cannot move until it is back, or a further machine replaces it:\n"+

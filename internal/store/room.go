@@ -6,11 +6,29 @@ import (
 	"github.com/verdict-project/verdict/internal/store/datadir"
 )
 
-// FreeBytes returns what the disk has free beyond the store's reserve.
-func (s *Store) FreeBytes() uint64 {
+// A copy for a new seat leaves this much beyond the store's reserve, or one part in votingShare of a small disk. The node's
+// other groups go on voting in that room.
+const votingBytes, votingShare = 1 << 30, 8
+
+// RoomToLearn returns how many bytes the copies for new seats may still take.
+func (s *Store) RoomToLearn() uint64 {
 	usage, err := s.dir.FS.GetDiskUsage(s.dir.Path)
 	if err != nil || usage.TotalBytes == 0 {
 		return math.MaxUint64 // not every file system can tell
 	}
-	return usage.AvailBytes - min(usage.AvailBytes, datadir.ScaleReserve(datadir.ReserveBytes, usage.TotalBytes))
+	kept := datadir.ScaleReserve(datadir.ReserveBytes, usage.TotalBytes) + min(votingBytes, usage.TotalBytes/votingShare)
+	return usage.AvailBytes - min(usage.AvailBytes, kept)
+}
+
+// GroupBytes returns about how much room the records of each group take. It does not wait for the disk.
+func (s *Store) GroupBytes() map[uint32]uint64 {
+	bytes := s.tables.GroupBytes()
+	for _, g := range s.allGroups() {
+		g.mu.Lock()
+		if bytes[g.id] += g.young.Bytes(); g.frozen != nil {
+			bytes[g.id] += g.older.Bytes()
+		}
+		g.mu.Unlock()
+	}
+	return bytes
 }

@@ -46,10 +46,12 @@ type Decision struct {
 	Subjects []string
 
 	// These are for Plan, and are not part of what is decided.
-	Effort  Effort
-	Full    map[uint32]bool // the nodes whose disks have no room
-	returns bool            // some node that was away is back
-	removal uint32          // the node that the operator removes, which may have been leaving already
+	Effort Effort
+	Full   map[uint32]bool // the nodes whose disks have no room
+	// Fits, unless it is nil, reports whether a node has room to copy a group, or the rest of one that it is copying.
+	Fits    func(group, node uint32) bool
+	returns bool   // some node that was away is back
+	removal uint32 // the node that the operator removes, which may have been leaving already
 }
 
 const maxStepBytes = 12

@@ -113,3 +113,37 @@ func TestAnyRunOfChangesAndHealsEndsWithFewSets(t *testing.T) {
 		t.Errorf("only %d maps were scattered", regrouped)
 	}
 }
+
+func TestTurningHealingOffEndsABatchAndNoOtherMove(t *testing.T) {
+	m := foundOn(t, fleet(0, 50, 3), 200)
+	for dead := uint32(1); !m.Scattered(); dead += 3 {
+		m, _ = heal(t, m, dead)
+		m, _ = heal(t, m, dead, dead+25)
+		m, _ = welcome(t, m, dead, dead+25)
+	}
+	off := func(m *topology.Map) *topology.Map {
+		d, err := m.Plan(topology.Decision{HealAfter: topology.HealNever}, nil)
+		if err == nil {
+			m, err = m.Apply(d)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return m
+	}
+	begun, err := m.Apply(topology.Decision{Steps: m.Regroup()})
+	if err != nil || !begun.Moving() || off(begun).Moving() {
+		t.Errorf("the batch goes on, or never began (%v)", err)
+	}
+
+	d, _, err := m.Begin(topology.Change{Add: topology.Node{Name: "new", Address: "10.9.9.9:7400", Zone: m.Nodes[0].Zone}})
+	if err == nil {
+		d, err = m.Plan(d, nil)
+	}
+	if err == nil {
+		begun, err = m.Apply(d)
+	}
+	if err != nil || !begun.Moving() || !slices.Equal(off(begun).Moves(), begun.Moves()) {
+		t.Errorf("an add is disturbed, or never began (%v)", err)
+	}
+}

@@ -117,3 +117,6 @@ func loneVoter(t *testing.T) (g *Group, b, c paxos.Seat) {
 	g.pageFrom(c, replica.PullReply{})
 	return g, b, c
 }
+
+func (*fakeHost) LacksRoomToLearn(uint32) bool { return false }
+func (*fakeHost) MeasureRoom()                 {}

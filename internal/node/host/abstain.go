@@ -136,6 +136,7 @@ func (h *host) probeDisk(ctx context.Context) {
 			pass(probe.Write)
 		}
 		pass(probe.Read)
+		h.MeasureRoom()
 	}
 }
 

@@ -181,6 +181,7 @@ type host struct {
 	// discardsTold is set while Replicas.Discarded has nothing new to tell.
 	discardsTold atomic.Bool
 	space        space
+	learning     learning
 	// fault receives the first error that requires the store to be closed.
 	fault chan error
 }
@@ -210,6 +211,7 @@ func openHost(n *machine, m *metrics) (*host, error) {
 	h.repair = copying.New(n.Mesh, h, h.flusher)
 	h.records = reading.NewPool(h.node.Outbox, h.metrics.readsRefused, recordReaders, recordPatience)
 	h.pages = reading.NewPool(h.node.Outbox, h.metrics.readsRefused, pageReaders, copying.PullTimeout)
+	h.noteLearners(layout)
 	for _, id := range layout.GroupsOf(n.ID) {
 		h.startReplica(layout, id)
 	}

@@ -16,6 +16,7 @@
 //   - copying.go, ingest.go: what package copying needs, to bring the replicas what they have missed
 //   - damage.go: removing the files of a store that was damaged
 //   - seating.go, copies.go: following the map, and deleting the records of seats that were handed over
+//   - room.go: learners leave the room that voting needs
 //   - abstain.go, namesake.go: a disk that hangs, and a second machine under this node's name
 //   - stamps.go, relay.go: a disk that was put back, if another node can prove it
 //   - orders.go: a drain, and nodes that were declared lost

@@ -8,6 +8,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/moves"
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store"
 )
@@ -54,6 +55,7 @@ func (h *host) followMap(ctx context.Context) {
 			}
 		}
 		if err == nil {
+			h.noteLearners(layout)
 			h.reseat(layout)
 			err = h.reclaim(ctx, layout)
 		}
@@ -173,11 +175,11 @@ func (h *host) reclaim(ctx context.Context, layout *topology.Map) (err error) {
 	slices.Sort(holders)
 	full := h.node.replicas.FullCopies(ctx, layout, slices.Compact(holders))
 	for _, id := range spare {
-		if !layout.Group(id).MayDiscard(h.node.ID, func(holder uint32) bool { return slices.Contains(full[holder], id) }) {
+		disk := h.store.Group(id)
+		if saved, _ := disk.Saved(); !mayDiscard(layout.Group(id), h.node.ID, saved, func(holder uint32) bool { return slices.Contains(full[holder], id) }) {
 			err = errSpareNeeded
 			continue
 		}
-		disk := h.store.Group(id)
 		records := disk.Count()
 		if failure := disk.Discard(); failure != nil {
 			return failure
@@ -186,6 +188,21 @@ func (h *host) reclaim(ctx context.Context, layout *topology.Map) (err error) {
 		h.node.Log.Info("discarded the records of a seat that was handed over", "group", id, "records", records)
 	}
 	return err
+}
+
+// mayDiscard is [moves.Group.MayDiscard], except for the copy of a learner that was dropped. That has no vote of its own, and the move that
+// the group waits for may need its room. So it goes once a majority of the holders have full copies.
+func mayDiscard(seats moves.Group, node uint32, saved replica.Header, hasFullCopy func(holder uint32) bool) bool {
+	if _, named := seats.SeatOf(node); named || saved.Joined || saved.Epoch[saved.Seat].Holder == node {
+		return seats.MayDiscard(node, hasFullCopy)
+	}
+	full := 0
+	for _, seat := range seats {
+		if hasFullCopy(seat.Node) {
+			full++
+		}
+	}
+	return full >= paxos.Majority(len(seats))
 }
 
 // Discarded gives purge the groups that this node has discarded, whose records may linger in its files. It does so once

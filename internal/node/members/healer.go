@@ -151,6 +151,7 @@ type round struct {
 	failure  error
 	advances bool     // some seat of a node that is away can move now
 	unable   []uint32 // the learners and new holders that such seats wait for
+	cramped  []uint32 // the nodes that would take such seats, if they had room
 }
 
 // heal makes one round, and proposes what that calls for.

@@ -83,6 +83,9 @@ func (c *Changer) findObstacles(ctx context.Context, r *round) {
 			r.unable = append(r.unable, move.To.Node)
 		}
 	}
+	if !r.advances {
+		r.cramped = c.cramped(ctx, r.heard, r.layout)
+	}
 }
 
 func (c *Changer) describe(r *round) Healing {
@@ -121,6 +124,8 @@ func (c *Changer) describe(r *round) Healing {
 		say(Stuck, "no node is free to take the seats of %s; add one with 'verdict node add'", c.some(r.stuck))
 	case len(r.unable) > 0 && !r.advances:
 		say(Stuck, "%d seats of %s wait for %s; bring back, remove or replace each that is down, drained or has no working disk", state.Seats, c.some(away), c.some(distinct(r.unable)))
+	case len(r.cramped) > 0:
+		say(Stuck, "no node has room for %d seats of %s; make room on %s, or add a node with a larger disk", state.Seats, c.some(away), c.some(r.cramped))
 	case state.Seats > 0 && !r.advances:
 		say(Stuck, "%d seats of %s wait for their groups to have a majority", state.Seats, c.some(away))
 	}

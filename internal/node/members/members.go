@@ -5,6 +5,7 @@
 //   - coordinator.go: the holders of the control group see every move through
 //   - reports.go: how far each replica has come
 //   - plan.go: learners are chosen among the nodes that answer, and healing's at a limited rate
+//   - room.go: a learner must have room for its group
 //   - watch.go, healer.go, healing.go: nodes that are down are noticed, lose their seats, and the status says so
 //   - regroup.go: groups that many changes have scattered are brought together again
 //
@@ -40,7 +41,7 @@ func New(m *mesh.Mesh, keeper *gossip.Keeper, replicas *host.Replicas) *Changer 
 	c.healer.wake, c.healer.noticed = make(chan struct{}, 1), map[uint32]bool{}
 	m.RPC.Handle(topicNotice, c.hearNotice)
 	m.RPC.Handle(topicLevel, answerLevel)
-	m.RPC.Handle(topicRoom, c.answerRoom)
+	m.RPC.Handle(topicSizes, c.answerSizes)
 	m.RPC.Handle(topicStages, c.answerStages)
 	return c
 }
@@ -56,7 +57,7 @@ type Progress struct {
 	Copied uint64 `json:"copied"` // records that the learners and new holders have of those groups
 	// Silent names the learners and new holders that do not answer.
 	Silent []string `json:"silent,omitempty"`
-	// Faulty names those that are drained, whose disks are full or have hung, or whose stores are closed.
+	// Faulty names those that are drained, whose disks lack room or have hung, or whose stores are closed.
 	Faulty []string `json:"faulty,omitempty"`
 	// Blocking names holders that are down, and without which a move cannot copy a majority. One must return or be replaced.
 	Blocking []string `json:"blocking,omitempty"`
@@ -142,7 +143,7 @@ func (c *Changer) Change(ctx context.Context, change topology.Change, proposing 
 			}
 		}
 		c.ask(ctx, heard, witnessesOf(layout))
-		if len(decision.Nodes) > 0 || decision.SetsHome || !whole {
+		if len(decision.Nodes) > 0 || decision.SetsHome || decision.HealAfter == topology.HealNever || !whole {
 			if decision, err = c.plan(ctx, layout, decision, heard); err != nil {
 				return Progress{}, err
 			}
@@ -211,6 +212,14 @@ func (c *Changer) progress(ctx context.Context, layout *topology.Map, change top
 	}
 	if progress.Blocking = c.names(c.blocking(layout, awaited)); !done && len(nodes) == 0 {
 		progress.Blocking = c.names(nodesAway(layout)) // only they are left to take a leaving node's seats
+	}
+	if len(awaited) > 0 || change.HealAfter != 0 {
+		return progress
+	}
+	if cramped := c.cramped(ctx, heard, layout); !done {
+		progress.Faulty = append(progress.Faulty, c.names(cramped)...)
+	} else if len(cramped) > 0 {
+		progress.Warnings = append(progress.Warnings, "these nodes lack room for some of their seats, and get them once they have it: "+c.some(cramped))
 	}
 	return progress
 }

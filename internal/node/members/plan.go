@@ -9,11 +9,11 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 )
 
-// plan adds the steps that choose learners. It asks each member that it would enrol or have copied, and plans again if one is away.
+// plan adds the steps that choose learners. It asks each member that it would enrol or have copied, and plans again if one is away or lacks room.
 func (c *Changer) plan(ctx context.Context, layout *topology.Map, d topology.Decision, heard *nodeReports) (topology.Decision, error) {
-	for {
-		away := heard.away()
-		d.Full = heard.full()
+	for c.measure(ctx, heard, layout, nil); ; {
+		away, measured := heard.away(), len(heard.disks)
+		d.Full, d.Fits = heard.full(), newBudget(layout, heard, enrolPercent).fits
 		planned, err := layout.Plan(d, away)
 		if err != nil {
 			return d, err
@@ -30,10 +30,15 @@ func (c *Changer) plan(ctx context.Context, layout *topology.Map, d topology.Dec
 				needed = append(needed, seat.Node, seat.Incumbent().Node)
 			}
 		}
-		if c.ask(ctx, heard, needed); ctx.Err() != nil {
+		c.ask(ctx, heard, needed)
+		if c.measure(ctx, heard, layout, planned.Steps); ctx.Err() != nil {
 			return d, ctx.Err()
 		}
-		if len(heard.away()) == len(away) {
+		afforded, cramped := newBudget(layout, heard, enrolPercent).afford(planned.Steps[len(d.Steps):])
+		if len(cramped) > 0 && len(heard.disks) > measured {
+			c.askRoom(ctx, heard, append(c.maps.OtherMembers(), c.mesh.ID)) // or it might try them one by one
+		} else if len(heard.away()) == len(away) {
+			planned.Steps = slices.Concat(d.Steps, afforded)
 			return pace(layout, planned, len(d.Steps), heard)
 		}
 	}

@@ -6,17 +6,13 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
-	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
 // Regrouping: see topology/regroup.go. It is the least urgent of all moves, so the first coordinator begins a batch only once the list of nodes
 // has stayed the same for the map's HealAfter, and only if every node that takes seats is sound and each learner has room.
 
-const (
-	topicRoom = "room"
-	// mostRest is the pause between two batches, in which a command that waits for all moves can end.
-	mostRest = 10 * time.Second
-)
+// mostRest is the pause between two batches, in which a command that waits for all moves can end.
+const mostRest = 10 * time.Second
 
 // regrouper is what a coordinator remembers for regrouping.
 type regrouper struct {
@@ -58,7 +54,14 @@ func (c *Changer) regroup(ctx context.Context, layout *topology.Map, steps []top
 	if c.ask(ctx, heard, takers); len(heard.away()) > 0 || !heard.allVote(layout) {
 		return
 	}
-	if cramped := c.cramped(ctx, layout, steps); len(cramped) > 0 {
+	c.measure(ctx, heard, layout, steps)
+	_, cramped := newBudget(layout, heard, regroupPercent).afford(steps)
+	for id, said := range heard.disks {
+		if said == nil {
+			cramped = append(cramped, id)
+		}
+	}
+	if cramped = distinct(cramped); len(cramped) > 0 {
 		c.mesh.Log.Debug("regrouping waits for room on some disks, or for an upgrade", "members", c.some(cramped))
 		return
 	}
@@ -67,26 +70,4 @@ func (c *Changer) regroup(ctx context.Context, layout *topology.Map, steps []top
 	if err := c.maps.Propose(ctx, layout, topology.Decision{Steps: steps}); err != nil && ctx.Err() == nil {
 		c.mesh.Log.Warn("cannot regroup yet", "error", err)
 	}
-}
-
-// cramped returns the learners of a batch that do not say that they have room for twice what it gives them. A merge needs the second half.
-func (c *Changer) cramped(ctx context.Context, layout *topology.Map, steps []topology.Step) []uint32 {
-	var learners []uint32
-	held, gained := layout.Held(), map[uint32]uint64{}
-	for _, step := range steps {
-		learners = append(learners, step.Node)
-		gained[step.Node]++
-	}
-	learners = distinct(learners)
-	answers := c.mesh.RPC.AskAll(ctx, learners, topicRoom, nil)
-	return slices.DeleteFunc(learners, func(id uint32) bool {
-		r := wire.NewReader(answers[id])
-		used, free := r.Uint(), r.Uint()
-		return r.Finish() == nil && free > 2*gained[id]*(used/uint64(max(1, held[id])))
-	})
-}
-
-func (c *Changer) answerRoom([]byte) ([]byte, error) {
-	used, free := c.replicas.Room()
-	return wire.AppendUint(wire.AppendUint(nil, used), free), nil
 }

@@ -31,6 +31,7 @@ type nodeReports struct {
 	replicas map[replicaID]host.ReplicaStage
 	parked   map[uint32]bool     // of each node that has answered
 	missed   map[uint32][]uint32 // likewise: its neighbours that are down
+	disks    map[uint32]*disk    // of each node that was asked for it; nil if it did not say
 }
 
 type replicaID struct {
@@ -39,7 +40,7 @@ type replicaID struct {
 }
 
 func newNodeReports() *nodeReports {
-	return &nodeReports{map[uint32]condition{}, map[replicaID]host.ReplicaStage{}, map[uint32]bool{}, map[uint32][]uint32{}}
+	return &nodeReports{map[uint32]condition{}, map[replicaID]host.ReplicaStage{}, map[uint32]bool{}, map[uint32][]uint32{}, map[uint32]*disk{}}
 }
 
 // replica returns how far a node has come in a term. What it says of any other term does not count.

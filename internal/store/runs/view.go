@@ -170,6 +170,21 @@ func (v *View) release(pause func()) {
 	}
 }
 
+// GroupBytes returns the size of each group's blocks. A slot counts in every table that has a record of it.
+func (s *Set) GroupBytes() map[uint32]uint64 {
+	v := s.View()
+	defer v.Release()
+	bytes := map[uint32]uint64{}
+	for f := range v.files() {
+		for group := range f.groups() {
+			if start, end := f.section(group); !f.isDropped(group) {
+				bytes[group] += uint64(end - start)
+			}
+		}
+	}
+	return bytes
+}
+
 // usualRuns is more than a look-up usually has to ask.
 const usualRuns = 48
 
