@@ -28,6 +28,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [Changing the members](changing-members.md) | Each version of the cluster's map is decided like a slot; replacing a node took 10 s under load | Pebble frees disk space as soon as a deletion is flushed. |
 | [Moving a seat](moving-a-seat.md) | A learner, a grant and a finish for each seat, decided in one control group | A seat that comes back to its old holder can count as a lost disk. |
 | [Healing](healing.md) | A dead node stays a member, and loses its seats; its neighbours notice it | A new node that has not started is down like any other. |
+| [Room for a move](room-for-a-move.md) | A learner is enrolled only if its group fits, and dropped when it no longer does | A large chain is copied as tables. |
 | [One plan for many changes](one-plan-for-many-changes.md) | Quotas, and whole groups handed to teams of nodes | With quotas no seat moves in vain. |
 | [Sealing and retiring](sealing-and-retiring.md) | All replicas share one ballot that proposes only "never decided", so a seal needs no leader and blocks no request | A majority that is sealed makes the count final. |
 | [An export that leaves nothing out](a-complete-export.md) | A majority of each group is scanned: a million decisions in 21 s | An export can reuse the way that replicas copy from each other. |

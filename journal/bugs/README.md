@@ -470,3 +470,9 @@ Found in release 0.2.0:
 - [A node outside its group could never read a chain](distant-node-never-read-a-chain.md)
 - [A retired chain answered a retry after its `410`](retired-chain-answered-a-retry.md)
 - [Without TLS, a chain told a winner to append again](chain-told-its-winner-to-append-again.md)
+- [Taking a snapshot suspended the stamps](a-snapshot-suspended-the-stamps.md)
+- [The scrub condemned sound stores](the-scrub-condemned-sound-stores.md)
+- [A bad disk kept retired values in the feed, and stalled backups](a-bad-disk-kept-retired-values-in-the-feed.md)
+- [A link that dropped large packets stopped a rebooted cluster](a-stuck-link-counted-as-up.md)
+- [An old node rejoined, and backups through it lost claims](an-old-node-rejoined.md)
+- [Healing and regrouping filled the disks of sound nodes](moves-filled-sound-disks.md)
