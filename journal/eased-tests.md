@@ -553,3 +553,10 @@ It now demands the opposite, and that each such claim is taken over after a real
 
 `TestNoCopyOfARequestClaimsAfterItsCallHasLetGo` and `TestAReleaseStopsALateClaimAndSparesAnothersRun` demanded that a withdrawal on an unclaimed name uses up a fencing number, by the record that [bound the name](bugs/withdrawal-bound-the-empty-request.md).
 The late claim must still be refused, and the next run must now have the number 1. The first test's case has moved to `TestAWithdrawalBindsNoRequestAndARepeatStoresNothing`.
+## An overtaken table, and a removed node that is lost
+
+`TestAShipmentCarriesMarkersAndBringsNoRetiredRecordBack` demanded that a table which a retirement has overtaken is refused, and that refusal was [a bug](bugs/retirements-held-up-copies-and-missed-former-holders.md).
+It now demands that the table is taken, and that its retired records cannot be read. As before, they must end up in no file and no count, and the scrub must pass.
+
+`TestARemovedNodeIsNotSaidToBeStoredAsLost` demanded a refusal of every removed name, which [left a group waiting](bugs/changes-of-members-that-never-ended.md).
+`TestARemovedNodeIsSaidToBeStoredAsLostOnlyIfItIs` demands that the answer agrees with what another node has stored, and a refusal where the name is ambiguous. Neither change has had a second reader.

@@ -46,13 +46,13 @@ func (c *Client) answering(ctx context.Context, names []string) ([]string, error
 func declareLost(ctx context.Context, n *node.Node, names []string) (result UpkeepResult, err error) {
 	var ids []uint32
 	for _, name := range names {
-		member, is := n.Map().NodeNamed(name)
-		if !is && n.Map().HasRemoved(name) {
-			return UpkeepResult{Refused: fmt.Sprintf("Node %s has been removed already, and no group waits for it. Leave it out.", name)}, nil
-		} else if !is {
+		id := n.Map().IDOf(name)
+		if id == 0 && n.Map().HasRemoved(name) {
+			return UpkeepResult{Refused: fmt.Sprintf("Node %s has been removed already. If 'verdict status' says that a group waits for a node such as #11, give that number in place of the name.", name)}, nil
+		} else if id == 0 {
 			return result, fmt.Errorf("the cluster has no node named %q; 'verdict status' lists them", name)
 		}
-		ids = append(ids, member.ID)
+		ids = append(ids, id)
 	}
 	if news := slices.DeleteFunc(slices.Clone(ids), n.Replicas().IsLost); len(news) > 0 {
 		result = objectionToLoss(ctx, n, news)

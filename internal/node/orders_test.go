@@ -247,13 +247,23 @@ func TestARuleThatIsResumedKeepsItsNotation(t *testing.T) {
 	})
 }
 
-func TestARemovedNodeIsNotSaidToBeStoredAsLost(t *testing.T) {
-	onWires(t, 4, 1, func(t *testing.T, w *wired) {
-		w.changeUntil(0, topology.Change{Remove: "n3"}, done)
-		result, err := admin.DeclareLost.Run(t.Context(), w.members[0].Node, admin.UpkeepRequest{Nodes: []string{"n3"}})
-		if !strings.Contains(result.Refused, "removed already") || len(result.Done) > 0 {
-			t.Errorf("%+v, %v", result, err)
+func TestARemovedNodeIsSaidToBeStoredAsLostOnlyIfItIs(t *testing.T) {
+	onWires(t, 7, 1, func(t *testing.T, w *wired) {
+		declare := func(name string, id uint32, refusal string) {
+			result, err := admin.DeclareLost.Run(t.Context(), w.members[0].Node, admin.UpkeepRequest{Nodes: []string{name}})
+			if stored := w.members[1].Replicas().IsLost(id); err != nil || !strings.Contains(result.Refused, refusal) || stored != (refusal == "") || stored != (len(result.Done) > 0) {
+				t.Errorf("%s: %+v, %v; stored: %t", name, result, err, stored)
+			}
 		}
+		w.changeUntil(0, topology.Change{Remove: "n6"}, done)
+		w.stop(6)
+		time.Sleep(5 * time.Second)
+		declare("n6", 7, "")
+		w.changeUntil(0, topology.Change{Remove: "n5"}, done)
+		w.stop(5)
+		time.Sleep(5 * time.Second)
+		declare("n5", 6, "removed already") // the map cannot tell which of the two that was
+		declare("#6", 6, "")
 	})
 }
 

@@ -55,10 +55,14 @@ type cut struct {
 	parts []watchedCut
 }
 
-// planCut returns nil if the group counts no retired record.
+// planCut returns nil if the group counts no retired record. What was retired after a table began waits for that table, whose
+// sums count those records. Otherwise a rule whose steps come quicker than tables would spoil them all.
 func (g *Group) planCut() *cut {
 	g.mu.Lock()
 	retired, deleted := g.markers.Retired(), g.deleted
+	if len(g.tables) > 0 {
+		retired = g.tables[0].leftOut
+	}
 	g.mu.Unlock()
 	if retired.Digest() == deleted.Digest() {
 		return nil

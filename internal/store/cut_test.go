@@ -247,16 +247,18 @@ func TestAShipmentCarriesMarkersAndBringsNoRetiredRecordBack(t *testing.T) {
 		source, n := newNode(t), newNode(t)
 		source.decide(0, 400)
 		source.mark(seal.Retired, seal.Prefix("orders/0003"), 0)
-		for _, want := range []error{store.ErrBadPiece, nil} { // the retirement overtakes the first table
-			table := n.Group(0).NewTable(0, "", func() {})
-			must(t, addPiece(table, source.piece("")))
-			n.mark(seal.Retired, few, 0)
-			n.awaitErasure()
-			if err := table.Ingest(); !errors.Is(err, want) || table.Retired.Stage(decision(300).Slot) != seal.Retired {
-				t.Errorf("a table with the markers %v gives %v, and should give %v", table.Retired.List(), err, want)
-			}
-			table.Close()
+		table := n.Group(0).NewTable(0, "", func() {})
+		must(t, addPiece(table, source.piece("")))
+		n.mark(seal.Retired, few, 0) // which overtakes the table, and must not spoil it
+		time.Sleep(time.Minute)
+		if err := table.Ingest(); err != nil || table.Retired.Stage(decision(300).Slot) != seal.Retired {
+			t.Errorf("a table with the markers %v gives %v", table.Retired.List(), err)
 		}
+		if got := n.record(0, decision(151).Slot); got.Decided {
+			t.Errorf("a retired slot reads as %+v", got)
+		}
+		table.Close()
+		n.awaitErasure()
 		if n.expectInNoFile("value151", "value351"); n.Group(0).Count() != 200 {
 			t.Errorf("it holds %d records", n.Group(0).Count())
 		}

@@ -37,7 +37,8 @@ type Group struct {
 	absent  absence
 	sums    *sums.Sums // apart, so that all the groups lie in a few pages
 	watches []*watch
-	cuts    int // since Open
+	tables  []*Table // that are being written, the oldest first
+	cuts    int      // since Open
 
 	// editing is held while the tables may lag behind a restatement. It is locked before mu.
 	editing sync.Mutex

@@ -476,3 +476,7 @@ Found in release 0.2.0:
 - [A link that dropped large packets stopped a rebooted cluster](a-stuck-link-counted-as-up.md)
 - [An old node rejoined, and backups through it lost claims](an-old-node-rejoined.md)
 - [Healing and regrouping filled the disks of sound nodes](moves-filled-sound-disks.md)
+- [Retirements held up a refill, and missed a former holder](retirements-held-up-copies-and-missed-former-holders.md)
+- [A catch-up never outran a busy group](a-catch-up-never-outran-its-group.md)
+- [A hung disk kept every read in memory](a-hung-disk-kept-every-read.md)
+- [Two changes of members never ended](changes-of-members-that-never-ended.md)

@@ -115,6 +115,26 @@ func (m *Map) NodeNamed(name string) (Node, bool) {
 	return m.Nodes[i], true
 }
 
+// HasLeft reports whether an id is that of a node which has been removed. Ids are given out in order, and never twice.
+func (m *Map) HasLeft(id uint32) bool {
+	_, member := m.Node(id)
+	return !member && id > 0 && id < m.nextID()
+}
+
+// IDOf returns the id of a member or of a removed node, or 0. The map does not say which removed node had which id, so if
+// there are several, one goes by its number, such as #11, as it does in a status.
+func (m *Map) IDOf(name string) uint32 {
+	if n, member := m.NodeNamed(name); member {
+		return n.ID
+	}
+	for id := range m.nextID() {
+		if m.HasLeft(id) && (name == fmt.Sprint("#", id) || len(m.Removed) == 1 && m.Removed[0] == name) {
+			return id
+		}
+	}
+	return 0
+}
+
 // HasRemoved reports whether the named node has left the cluster.
 func (m *Map) HasRemoved(name string) bool { return slices.Contains(m.Removed, name) }
 

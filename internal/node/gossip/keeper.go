@@ -76,12 +76,7 @@ func (k *Keeper) NameOf(id uint32) string {
 	return "#" + strconv.Itoa(int(id))
 }
 
-func (k *Keeper) Reaches(id uint32) bool { return id == k.mesh.ID || k.mesh.Up(id) && !k.hasLeft(id) }
-
-// hasLeft reports whether a node has been removed, and so runs no replica. An epoch may still name it, but this
-// node may never have had a link to it that could be down. Ids are given out in order, and never twice.
-func (k *Keeper) hasLeft(id uint32) bool {
-	layout := k.Map()
-	_, member := layout.Node(id)
-	return !member && int(id) <= len(layout.Nodes)+len(layout.Removed)
+// Reaches is false for a node that has been removed. An epoch may still name it, but this node may never have had a link to it that could be down.
+func (k *Keeper) Reaches(id uint32) bool {
+	return id == k.mesh.ID || k.mesh.Up(id) && !k.Map().HasLeft(id)
 }

@@ -33,6 +33,7 @@ func (f *fakeLinks) BrokeWithin(id uint32, while time.Duration) bool { return f.
 func (f *fakeLinks) RoundTrip(id uint32) time.Duration               { return f.roundTrip(id) }
 func (f *fakeLinks) LongestTimeout() time.Duration                   { return f.longestTimeout() }
 func (f *fakeLinks) Queueing() time.Duration                         { return f.queueing }
+func (f *fakeLinks) BulkBacklog(uint32) int                          { return 0 }
 func (f *fakeLinks) BulkStalls(uint32) bool                          { return false }
 func (f *fakeLinks) Load(uint32) peer.Load                           { return peer.Load{} }
 func (f *fakeLinks) IsLossy(id uint32) bool                          { return id != 0 && id == f.lossy }

@@ -259,42 +259,80 @@ type blankPage struct {
 // A replica fetches one page at a time. If its group decides more in that time than a page holds, as in an overload or
 // over a long link, it never reaches the end of its source's change log, and so never votes. Such a replica is
 // therefore sent up to joinedPages as one, as far as they fit into the bytes of one and are read within joinPatience.
+// Both bounds double while the group writes more than half as fast as the replica copies. A scan's pages are then joined too,
+// since new names may sort last. A wide page leaves room for the other pages in the link's queue.
 const (
 	joinedPages  = 16
 	joinedBytes  = 256 << 10
 	joinPatience = 100 * time.Millisecond
+	mostWidening = 8
 )
 
-// catchesUp reports whether a node holds a seat, and has said that it does not vote.
-func (g *group) catchesUp(node uint32) bool {
+// isAwaited reports whether a catch-up, a move or a seal waits for the copy that a pull belongs to.
+func (g *group) isAwaited(page *replica.Message) bool {
 	epoch := g.replica.Epoch()
 	for seat, incarnation := range epoch[:epoch.Size()] {
-		if incarnation.Holder == node && !g.copying.MayVote(paxos.Seat(seat)) {
-			return true
+		if incarnation.Holder == page.To {
+			return !g.copying.MayVote(paxos.Seat(seat)) || page.Pull.Closed != nil
 		}
 	}
-	return false
+	return true // it is a learner
+}
+
+// chase is what a source remembers of a node's last fetch.
+type chase struct {
+	at, head uint64 // how far that node had come in the change log, and where the log ended
+	sent     int    // entries
+	widening int    // by which the bounds of the page were multiplied
+}
+
+// next returns the state for the following fetch.
+func (c chase) next(at, head uint64) chase {
+	copied := uint64(c.sent)
+	if c.at > 0 && at > c.at {
+		copied = at - c.at
+	}
+	if copied > 0 && 2*(head-c.head) > copied {
+		c.widening *= 2
+	}
+	return chase{at: at, head: head, widening: min(max(c.widening, 1), mostWidening)}
 }
 
 func (p *blankPage) Read() { p.read(func() {}) }
 
 func (p *blankPage) read(pause func()) {
-	disk, have, page, began := p.group.disk, replica.Summary(p.Page.Next), &p.Page.Changes, time.Now()
-	*page, p.err = disk.ReadPage(p.Pull.After, have, false, pause)
-	for count, size := 1, sizeOf(page.Entries); p.joined && p.err == nil && count < joinedPages; count++ {
-		if size == 0 || size+size/count > joinedBytes || page.End || store.Scanning(page.Next) || time.Since(began) > joinPatience {
+	g, have, page, began := p.group, replica.Summary(p.Page.Next), &p.Page.Changes, time.Now()
+	if *page, p.err = g.disk.ReadPage(p.Pull.After, have, false, pause); p.err == nil && p.joined {
+		stored, _ := g.chases.LoadAndDelete(p.To)
+		last, _ := stored.(chase)
+		now := last.next(g.disk.PlaceInLog(p.Pull.After))
+		if p.join(have, now.widening, began); !page.End {
+			now.sent = len(page.Entries)
+			g.chases.Store(p.To, now)
+		}
+	}
+	if p.err != nil {
+		g.host.fail(p.err)
+	}
+}
+
+// join adds the store's next pages to the first.
+func (p *blankPage) join(have replica.Summary, widening int, began time.Time) {
+	page, bytes := &p.Page.Changes, joinedBytes
+	if widening > 1 {
+		bytes = max(bytes, min(widening*joinedBytes, mostWidening*joinedBytes-p.group.node.Links.BulkBacklog(p.To)))
+	}
+	for count, size := 1, sizeOf(page.Entries); p.err == nil && count < widening*joinedPages; count++ {
+		if size == 0 || size+size/count > bytes || page.End || widening == 1 && store.Scanning(page.Next) || time.Since(began) > joinPatience {
 			break
 		}
 		var next replica.Changes
-		next, p.err = disk.Changes(page.Next, have, false)
-		if size += sizeOf(next.Entries); size > joinedBytes {
+		next, p.err = p.group.disk.Changes(page.Next, have, false)
+		if size += sizeOf(next.Entries); size > bytes {
 			break
 		}
 		next.Entries = append(page.Entries, next.Entries...)
 		*page = next
-	}
-	if p.err != nil {
-		p.group.host.fail(p.err)
 	}
 }
 

@@ -15,7 +15,7 @@
 //   - host.go, lookup.go: opening the store, and reading it without blocking a replica
 //   - copying.go, ingest.go: what package copying needs, to bring the replicas what they have missed
 //   - damage.go: removing the files of a store that was damaged
-//   - seating.go, copies.go: following the map, and deleting the records of seats that were handed over
+//   - seating.go, copies.go, spare.go: following the map, and deleting the records of seats that were handed over
 //   - room.go: learners leave the room that voting needs
 //   - abstain.go, namesake.go: a disk that hangs, and a second machine under this node's name
 //   - stamps.go, relay.go: a disk that was put back, if another node can prove it
@@ -92,6 +92,7 @@ func New(m *mesh.Mesh, keeper *gossip.Keeper, cfg Config) *Replicas {
 	n.replicas = &Replicas{node: n, opened: make(chan struct{})}
 	n.replicas.metrics = newMetrics(n.replicas, cfg.Metrics)
 	m.RPC.Handle(topicCopies, n.answerCopies)
+	m.RPC.Handle(topicRetired, n.answerRetired)
 	m.RPC.Handle(copying.TopicNews, n.hearNews)
 	m.RPC.HandleBulk(copying.TopicPiece, n.answerPiece)
 	m.RPC.Handle(topicSurvivor, n.answerSurvivor)

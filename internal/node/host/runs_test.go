@@ -1,6 +1,7 @@
 package host
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -154,6 +155,25 @@ func TestAReadFinishesTheVoteOfARunWhoseHomeHasFallenSilent(t *testing.T) {
 		r.event(func(out *mesh.Batch) { r.take(out, &Request{Slot: "slot"}, mesh.Ticket{To: told}) })
 		if round := r.roundAfter(RoundLasts + aLook); len(told) > 0 || round != 1 {
 			t.Errorf("%d requests have ended, and the round is %d", len(told), round)
+		}
+	})
+}
+
+func TestAVoteBehindAHungFlushIsChargedForTheReadsOfItsRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reads, readMark = 100, 0x7f
+		r := newFollower(t)
+		seat, run := (r.replica.Header().Seat+1)%3, r.runOf(1, "slot")
+		for i := range reads {
+			run = wire.AppendString(wire.AppendWord(wire.AppendUint(run, uint64(r.id)), r.replica.Epoch().Stamp()), fmt.Sprintf("%0260d", i))
+			run = wire.AppendUint(wire.AppendWord(append(run, readMark, byte(seat)), 1), uint64(i))
+		}
+		r.host.flusher.began.Store(1)
+		time.Sleep(time.Second)
+		out := r.node.Outbox.Begin()
+		defer out.End()
+		if err := r.node.replicas.ReceiveRun(out, r.replica.Holder(seat), run); err != nil || r.host.flusher.backlog.Load() < int64(len(run)) {
+			t.Errorf("a run of %d bytes counts as %d (%v)", len(run), r.host.flusher.backlog.Load(), err)
 		}
 	})
 }

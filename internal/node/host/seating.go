@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -174,9 +175,13 @@ func (h *host) reclaim(ctx context.Context, layout *topology.Map) (err error) {
 	}
 	slices.Sort(holders)
 	full := h.node.replicas.FullCopies(ctx, layout, slices.Compact(holders))
+	kept := map[uint32][]uint32{} // by a holder that has a full copy
 	for _, id := range spare {
 		disk := h.store.Group(id)
 		if saved, _ := disk.Saved(); !mayDiscard(layout.Group(id), h.node.ID, saved, func(holder uint32) bool { return slices.Contains(full[holder], id) }) {
+			if i := slices.IndexFunc(holders, func(holder uint32) bool { return slices.Contains(full[holder], id) }); i >= 0 {
+				kept[holders[i]] = append(kept[holders[i]], id)
+			}
 			err = errSpareNeeded
 			continue
 		}
@@ -187,7 +192,7 @@ func (h *host) reclaim(ctx context.Context, layout *topology.Map) (err error) {
 		h.discardsTold.Store(false)
 		h.node.Log.Info("discarded the records of a seat that was handed over", "group", id, "records", records)
 	}
-	return err
+	return cmp.Or(h.retireSpare(ctx, kept), err)
 }
 
 // mayDiscard is [moves.Group.MayDiscard], except for the copy of a learner that was dropped. That has no vote of its own, and the move that

@@ -5,6 +5,7 @@
 //   - coordinator.go: the holders of the control group see every move through
 //   - reports.go: how far each replica has come
 //   - plan.go: learners are chosen among the nodes that answer, and healing's at a limited rate
+//   - founders.go: a founder stays until its groups have formed
 //   - room.go: a learner must have room for its group
 //   - watch.go, healer.go, healing.go: nodes that are down are noticed, lose their seats, and the status says so
 //   - regroup.go: groups that many changes have scattered are brought together again
@@ -42,6 +43,7 @@ func New(m *mesh.Mesh, keeper *gossip.Keeper, replicas *host.Replicas) *Changer 
 	m.RPC.Handle(topicNotice, c.hearNotice)
 	m.RPC.Handle(topicLevel, answerLevel)
 	m.RPC.Handle(topicSizes, c.answerSizes)
+	m.RPC.Handle(topicBlank, c.answerBlank)
 	m.RPC.Handle(topicStages, c.answerStages)
 	return c
 }
@@ -118,6 +120,9 @@ func (c *Changer) Change(ctx context.Context, change topology.Change, proposing 
 		}
 		decision, needed, err := layout.Begin(change)
 		if err != nil {
+			return Progress{}, err
+		}
+		if err := c.checkFormed(ctx, layout, decision); err != nil {
 			return Progress{}, err
 		}
 		if change.Nodes != nil || change.DryRun {

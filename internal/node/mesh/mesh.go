@@ -64,6 +64,7 @@ type FailureDetector interface {
 	NoteLeisure(spare bool, next time.Duration)
 	BrokeWithin(node uint32, while time.Duration) bool
 	Process(node uint32) uint64
+	BulkBacklog(node uint32) int
 	BulkStalls(node uint32) bool
 	RoundTrip(node uint32) time.Duration
 	LongestTimeout() time.Duration

@@ -71,7 +71,7 @@ func (a *Agent) testify(question []byte) ([]byte, error) {
 	}
 	var answering []uint32
 	for _, response := range a.mesh.RPC.AskEach(a.mesh.Ctx, nodes, topicLost, nil) {
-		if _, known := a.maps.Map().Node(response.From); !known {
+		if _, known := a.maps.Map().Node(response.From); !known && !a.maps.Map().HasLeft(response.From) {
 			return nil, errors.New("its map lacks one of those nodes")
 		} else if !errors.Is(response.Err, mesh.ErrSilent) || a.mesh.Up(response.From) && a.mesh.Peers.Connected(response.From) {
 			answering = append(answering, response.From)

@@ -268,6 +268,18 @@ func (n *Network) BulkReceived(node uint32) int64 {
 	return l.conn.frames.total.Load()
 }
 
+// BulkBacklog returns the bytes of bulk messages for a node that the kernel has yet to take.
+func (n *Network) BulkBacklog(node uint32) int {
+	r := n.find(node)
+	if r == nil {
+		return 0
+	}
+	l := r.links[Bulk]
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return maxQueue - l.room() + len(l.queue.bytes) + l.window.heldBytes
+}
+
 // bulkStall is more than a sound link takes to echo a frame, which may wait for a beat at the other end.
 const bulkStall = 2*Beat + maxDistance
 
