@@ -41,7 +41,7 @@ func (f *fakeLinks) BulkReceived(uint32) int64                       { return 0 
 func (f *fakeLinks) Underway(uint32, time.Time, time.Duration) bool  { return false }
 
 func (f *fakeLinks) Suspects(id uint32, cost time.Duration) bool {
-	return f.suspects(id) && (f.silent || cost < mesh.Patience/2)
+	return f.suspects != nil && f.suspects(id) && (f.silent || cost < mesh.Patience/2)
 }
 
 func (g *group) fakeLinks() *fakeLinks { return g.node.Links.(*fakeLinks) }
