@@ -9,8 +9,10 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/moves"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 func TestARebootedNodeOutrunsABusyGroupFarAway(t *testing.T) {
@@ -74,4 +76,31 @@ func TestAFounderCannotLeaveAGroupThatHasNotFormed(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAnEmptyNodeCatchesUpThoughTheMarkersOutgrowAMessage(t *testing.T) {
+	heavy.Skip(t)
+	c := startCluster(t, 3, 1)
+	c.decide(0, "kept/", 50)
+	for i := range 100 { // which make every part of a pull's digest differ until the last page
+		c.advance(fmt.Sprint("sealed/", i, "/"), seal.Sealed, 0, 1)
+	}
+	c.stop(2)
+	var retired []seal.Marker
+	for i := range 20_000 {
+		retired = append(retired, seal.Marker{Span: seal.Prefix(fmt.Sprintf("%05d/%0490d/", i, 0)), Stage: seal.Retired})
+	}
+	for _, m := range c.members[:2] {
+		m.Replicas().Retire(0, retired)
+	}
+	c.setDisk(2, pebblefs.NewCrashableMem())
+	c.start(2)
+	c.ready(2)
+	c.eventually(func() error {
+		if markers, err := c.members[2].Replicas().Markers(0); markers.Len() != 100+len(retired) {
+			return fmt.Errorf("it has %d markers (%w)", markers.Len(), err)
+		}
+		return nil
+	})
+	c.challenge(2, "kept/", 50)
 }

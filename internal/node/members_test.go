@@ -480,6 +480,7 @@ func TestANodeTellsItsVersionToAStrangerThatConnects(t *testing.T) {
 	}
 	heard := make(firstTags, 1)
 	stranger := peer.New(peer.Config{
+		Levels:  peer.Levels{Reads: topology.Level},
 		Cluster: c.layout.Cluster, Fingerprint: c.layout.Fingerprint(), Self: c.layout.Nodes[i].ID, Listener: listener, Handler: heard,
 		Address: func(id uint32) (string, bool) { n, ok := c.layout.Node(id); return n.PeerAddress(), ok },
 	})

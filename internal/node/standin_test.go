@@ -39,6 +39,7 @@ func (c *cluster) standIn(id uint32) *standIn {
 	}
 	s := &standIn{t: c.t, heard: make(chan []byte, 1<<16)}
 	s.Network = peer.New(peer.Config{
+		Levels:  peer.Levels{Reads: topology.Level},
 		Cluster: c.layout.Cluster, Fingerprint: c.layout.Fingerprint(), Self: id, Listener: listener, Address: address, Handler: s,
 	})
 	c.t.Cleanup(s.Close)

@@ -216,7 +216,7 @@ func TestLongReadsPauseAmongRecordsThatAreRetiredAndNotYetErased(t *testing.T) {
 		must(t, err)
 		_, err = source.Group(0).ReadPage(begun, theirs.AddTo(n.Group(0).Summary(begun, false)), false, func() { pauses[1]++ })
 		must(t, err)
-		_, err = source.Group(0).Ship(nil, begun, func() { pauses[2]++ })
+		_, err = source.Group(0).Ship(nil, begun, "", func() { pauses[2]++ })
 		if must(t, err); slices.Min(pauses[:]) < held/100 {
 			t.Errorf("the caller, the source and a shipment paused %v times", pauses)
 		}

@@ -30,7 +30,7 @@ func shipper(t *testing.T) *node {
 
 func (n *node) piece(after replica.Cursor) []byte {
 	n.t.Helper()
-	piece, err := n.Group(0).Ship(nil, after, func() {})
+	piece, err := n.Group(0).Ship(nil, after, "", func() {})
 	must(n.t, err)
 	return piece
 }
@@ -134,7 +134,7 @@ func TestAPieceThatIsDamagedOrOutOfPlaceIsRefusedAndSpoilsNothing(t *testing.T) 
 	first := source.piece("")
 	opened, err := store.OpenPiece(first)
 	must(t, err)
-	otherGroup, err := source.Group(1).Ship(nil, "", func() {})
+	otherGroup, err := source.Group(1).Ship(nil, "", "", func() {})
 	must(t, err)
 	// resealed is damage from before the checksum was made.
 	resealed := func(old, now string) []byte {
@@ -256,7 +256,7 @@ func TestATableKeepsNoPartOfAPiecesBuffer(t *testing.T) {
 	table, buffer := n.Group(0).NewTable(0, "", func() {}), make([]byte, 4<<10)
 	defer table.Close()
 	for store.Scanning(table.Next) {
-		piece, err := source.Group(0).Ship(buffer, table.Next, func() {})
+		piece, err := source.Group(0).Ship(buffer, table.Next, "", func() {})
 		must(t, errors.Join(err, addPiece(table, piece)))
 		if &piece[0] != &buffer[0] {
 			t.Fatal("the piece is not in the buffer")

@@ -480,3 +480,4 @@ Found in release 0.2.0:
 - [A catch-up never outran a busy group](a-catch-up-never-outran-its-group.md)
 - [A hung disk kept every read in memory](a-hung-disk-kept-every-read.md)
 - [Two changes of members never ended](changes-of-members-that-never-ended.md)
+- [Markers outgrew a message](markers-outgrew-a-message.md)

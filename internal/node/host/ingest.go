@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store"
 )
@@ -71,6 +72,10 @@ func (g *group) enterWithNoRecordInMemory() bool {
 func (n *machine) answerPiece(to, question []byte) ([]byte, error) {
 	r := wire.NewReader(question)
 	g, after := n.replicas.group(r.Uint32()), replica.Cursor(r.Text())
+	var has seal.Digest
+	if r.Len() > 0 {
+		has = seal.Digest(r.Text())
+	}
 	if r.Finish() != nil || !g.enter() {
 		return nil, ErrNoReplica
 	}
@@ -78,5 +83,5 @@ func (n *machine) answerPiece(to, question []byte) ([]byte, error) {
 	if g.mu.Unlock(); recovering {
 		return nil, ErrNoReplica
 	}
-	return g.copying.Ship(to, after)
+	return g.copying.Ship(to, after, has)
 }

@@ -27,7 +27,7 @@ func arrivedTable(t *testing.T) (*group, *store.Table) {
 	source.storeRecord(t, "s", shippedDecision)
 	table := g.disk.NewTable((g.replica.Header().Seat+1)%3, "", func() {})
 	t.Cleanup(table.Close)
-	encoded, err := source.disk.Ship(nil, "", func() {})
+	encoded, err := source.disk.Ship(nil, "", "", func() {})
 	piece, bad := store.OpenPiece(encoded)
 	if err := errors.Join(err, bad, table.Add(piece)); err != nil {
 		t.Fatal(err)

@@ -349,8 +349,10 @@ func sizeOf(entries []replica.Entry) (size int) {
 func (p *blankPage) Finish(out *mesh.Batch) {
 	if p.err == nil && p.group.enter() {
 		p.group.replica.CompletePage(p.Page)
-		p.group.mu.Unlock()
-		transmit(out, p.group.id, &p.Message)
+		retired := p.group.replica.Markers().Retired()
+		if p.group.mu.Unlock(); p.group.fitMarkers(out, &p.Message, retired) {
+			transmit(out, p.group.id, &p.Message)
+		}
 	}
 }
 

@@ -14,6 +14,7 @@
 //   - aside.go, standins.go: when a node asks callers to go elsewhere, and when other seats become the homes of its slots
 //   - host.go, lookup.go: opening the store, and reading it without blocking a replica
 //   - copying.go, ingest.go: what package copying needs, to bring the replicas what they have missed
+//   - manymarkers.go: markers that do not fit a page
 //   - damage.go: removing the files of a store that was damaged
 //   - seating.go, copies.go, spare.go: following the map, and deleting the records of seats that were handed over
 //   - room.go: learners leave the room that voting needs
@@ -92,6 +93,8 @@ func New(m *mesh.Mesh, keeper *gossip.Keeper, cfg Config) *Replicas {
 	n.replicas = &Replicas{node: n, opened: make(chan struct{})}
 	n.replicas.metrics = newMetrics(n.replicas, cfg.Metrics)
 	m.RPC.Handle(topicCopies, n.answerCopies)
+	m.RPC.Handle(topicHasRetired, n.hearHasRetired)
+	m.RPC.Handle(topicRetiredPart, n.hearRetiredPart)
 	m.RPC.Handle(topicRetired, n.answerRetired)
 	m.RPC.Handle(copying.TopicNews, n.hearNews)
 	m.RPC.HandleBulk(copying.TopicPiece, n.answerPiece)
