@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -54,4 +55,28 @@ func TestANodeThatStopsSavesTheStampsThatItHasHeard(t *testing.T) {
 			t.Errorf("the witness holds %+v, and had heard %+v", w.greeting(2, 0).Held[0], given)
 		}
 	})
+}
+
+func TestAWitnessWhoseDiskHangsHoldsProofInMemoryAndStoresItLater(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	var hung atomic.Bool
+	mended := make(chan struct{})
+	mend := sync.OnceFunc(func() { close(mended) })
+	defer mend()
+	c.beforeSync(2, func() error {
+		if hung.Load() {
+			<-mended
+		}
+		return nil
+	})
+	c.start(c.all()...)
+	c.ready(c.all()...)
+	hung.Store(true)
+	putBack := c.image([]int{2}, 0)
+	c.stop(0, 1)
+	mend()
+	c.stop(2)
+	putBack()
+	c.start(0, 2)
+	c.disproved(0)
 }

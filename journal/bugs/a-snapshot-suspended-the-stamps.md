@@ -14,6 +14,12 @@ A stop now syncs that counter too.
 
 **The cost.** An idle node flushes once a second on any disk. With flushes of 250 ms, one lone proposal in four waits behind such a flush, where one in twenty did. A stop waits up to 2 s for a disk that hangs.
 
+## A witness that can store nothing
+
+A model-run test then filled the witnesses' disks to the last byte, and got second winners again. A witness that shows no new stamp is given none, so what it had heard was no proof either.
+Such a node now holds stamps in memory, shows them, and stores them once it can. It gives none of its own, so no honest disk can be disproved by that. The checker does not search this case.
+`TestAWitnessWhoseDiskHangsHoldsProofInMemoryAndStoresItLater`.
+
 ## What remains
 
-A disk that hangs, or has less than 8 MiB free, stores no stamp. Each of the three steps of a proof also takes one flush.
+That proof is lost if the witness restarts before its disk works again. Each of the three steps of a proof also takes one flush.

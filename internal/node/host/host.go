@@ -300,6 +300,7 @@ func (h *host) run(ctx context.Context) (err error) {
 	h.tasks.Go(func() { h.flusher.run(ctx); close(flushed) })
 	h.tasks.Go(func() { h.repair.Run(ctx, (&catchUpReporter{host: h}).update) })
 	h.tasks.Go(func() { h.watchCondition(ctx) })
+	h.tasks.Go(func() { h.witnessWithoutDisk(ctx) })
 	h.tasks.Go(func() { h.scrub(ctx) })
 	h.tasks.Go(func() { h.probeDisk(ctx) })
 	h.tasks.Go(func() { h.mergeSurvivors(ctx) })

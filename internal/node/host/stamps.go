@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/stamps"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
@@ -51,15 +53,16 @@ type stampBook struct {
 	greetings atomic.Pointer[greetings]
 	disproved atomic.Pointer[error]
 
-	mu     sync.Mutex
-	keeper *stamps.Keeper
+	mu      sync.Mutex
+	keeper  *stamps.Keeper
+	unsaved bool // it holds stamps in memory alone
 
 	// Only the flusher uses these: when the book was last taken to be saved, and whether it has been saved since the store opened.
 	taken   time.Time
 	written bool
 }
 
-// greetings is a book that is durable, and the encoded greeting for each peer that has been given one from it.
+// greetings is a book whose given stamps are durable, and the encoded greeting for each peer that has been given one from it.
 type greetings struct {
 	book    stamps.Book
 	encoded sync.Map
@@ -169,7 +172,7 @@ func (b *stampBook) latest() *stamps.Book {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	// A process that is resumed from a snapshot draws the same random numbers again, but seldom in the same nanosecond.
-	if book, news := b.keeper.Next(neighbours, rand.Uint32()^uint32(now.Nanosecond())); news || !b.written {
+	if book, news := b.keeper.Next(neighbours, rand.Uint32()^uint32(now.Nanosecond())); news || b.unsaved || !b.written {
 		return &book
 	}
 	return nil
@@ -185,6 +188,33 @@ func (b *stampBook) saved(book *stamps.Book) {
 	b.keeper.Saved(*book)
 	b.written = true
 	b.greetings.Store(&greetings{book: *book})
+	if b.unsaved {
+		b.unsaved = false
+		b.holdInMemory() // those that came while the book was being written
+	}
+}
+
+// holdInMemory has the node hold the stamps that it has heard, though it cannot store them. It needs b.mu.
+//
+// Its peers then give it further ones, so it has proof against them for as long as it runs. It gives no stamp itself, so rule 1 holds, and no
+// honest disk is disproved. A restart loses only these stamps, and the node then holds what it would have held without them.
+func (b *stampBook) holdInMemory() {
+	if book, news := b.keeper.Next(nil, 0); news {
+		b.keeper.Saved(book)
+		b.unsaved = true
+		b.greetings.Store(&greetings{book: book})
+	}
+}
+
+// witnessWithoutDisk keeps the node a witness while its disk is full or hangs, until ctx ends.
+func (h *host) witnessWithoutDisk(ctx context.Context) {
+	for sleep.For(ctx, stampInterval/2) {
+		if h.full() || h.flusher.running() > stampInterval {
+			h.stamps.mu.Lock()
+			h.stamps.holdInMemory()
+			h.stamps.mu.Unlock()
+		}
+	}
 }
 
 // heedProof prepares the next opening of a store that was disproved. Its replicas must have stopped. What they have
