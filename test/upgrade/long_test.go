@@ -58,7 +58,9 @@ func TestEveryReleaseIsUpgradedInPlace(t *testing.T) {
 		}
 		switch {
 		case speaksProtocol4(release):
-			t.Run("one node too early", func(t *testing.T) { upgradeOneNode(t, binary, "speaks peer protocol 4 and this one", "this build reads format 4") })
+			t.Run("one node too early", func(t *testing.T) {
+				upgradeOneNode(t, binary, "speaks peer protocol 4 and this one", "this build reads format 4")
+			})
 		case release == release020 || release == release030:
 			t.Run("one node too early", func(t *testing.T) { upgradeOneNode(t, binary, "runs a release before 0.4.0", "holds data in format") })
 		default:
