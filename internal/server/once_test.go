@@ -149,6 +149,16 @@ func TestAnEndDoesNotFillTheGapBeforeAResult(t *testing.T) {
 	b.look("pay").stands(200, "succeeded", 2)
 }
 
+func TestATakeoverByNumberWithoutAFingerprintInheritsTheRequest(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	request := "?fingerprint=" + strings.Repeat("1", 64)
+	a.begin("pay"+request).stands(201, "claimed", 1)
+	b.begin("pay?take_over=1&fingerprint="+emptyRequest).isProblem(422, "mismatch")
+	b.begin("pay?take_over=1").stands(201, "claimed", 2)
+	a.begin("pay"+request).stands(202, "in progress", 2)
+}
+
 func TestALateCopyDoesNotClaimForARunThatWasTakenOver(t *testing.T) {
 	t.Parallel()
 	a, b, _ := startCluster(t)

@@ -67,7 +67,8 @@ func (l Log) detached() Log {
 // Call is one request's view of a Log.
 type Call struct {
 	Log
-	// Digest is that of the caller's request. A caller without one is told of any request's run, and claims as the empty request.
+	// Digest is that of the caller's request. A caller without one is told of any request's run, and claims as the empty request,
+	// unless it takes over by a fencing number.
 	Digest string
 	// ID is the same in all requests of one caller's call, and in no other. It is up to 22 letters, digits, - and _.
 	ID string

@@ -97,6 +97,8 @@ func (c *Call) Serve(n Node, r Request) (Answer, error) {
 		return Answer{}, err
 	} else if r.TakeOver > c.Last.Fence {
 		return Answer{}, ErrNoFence
+	} else if c.Digest == "" && r.TakeOver == c.Last.Fence { // whoever names the run may not know its request
+		c.Digest = c.Last.Digest
 	}
 	return c.follow(n, r)
 }
