@@ -560,3 +560,4 @@ It now demands that the table is taken, and that its retired records cannot be r
 
 `TestARemovedNodeIsNotSaidToBeStoredAsLost` demanded a refusal of every removed name, which [left a group waiting](bugs/changes-of-members-that-never-ended.md).
 `TestARemovedNodeIsSaidToBeStoredAsLostOnlyIfItIs` demands that the answer agrees with what another node has stored, and a refusal where the name is ambiguous. Neither change has had a second reader.
+`TestNoShareJoinsARunThatHasNone` demanded that such a share exits with an error, which was the fault. It now demands that the share waits and loads nothing, and then joins the next first share.

@@ -87,7 +87,7 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 	})
 }
 
-// numbered is a decision as it is sent, with the number of its line.
+// numbered is a decision as it is sent, with the number of its line. The zero one has all earlier ones answered first.
 type numbered struct {
 	line int
 	text []byte
@@ -120,6 +120,8 @@ func (im Importer) load(ctx context.Context, plan *importPlan, done int, decisio
 	for d, bad := range decisions {
 		if bad != nil {
 			err = cmp.Or(sent.await(0), bad)
+		} else if d.text == nil {
+			err = send(0)
 		} else if batch, size, last = append(batch, d.text), size+len(d.text)+1, d.line; len(batch) == MaxBatchDecisions || size >= MaxBatchBytes-maxLine {
 			err = send(max(im.AtOnce-1, 0))
 		}
@@ -128,6 +130,9 @@ func (im Importer) load(ctx context.Context, plan *importPlan, done int, decisio
 		}
 	}
 	if err = send(0); err == nil {
+		err = forEachNote(ctx, plan.trims, im.Apply)
+	}
+	if err == nil {
 		err = im.endLogs(ctx, plan)
 	}
 	closing, bad := plan.closing()

@@ -7,8 +7,12 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 
+	"github.com/verdict-project/verdict/internal/core/chain"
+	"github.com/verdict-project/verdict/internal/core/once"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -29,9 +33,11 @@ type Checked struct {
 	// Lines and Decisions count those of all the inputs.
 	Lines, Decisions int
 
-	plan   *importPlan
-	copy   spool // each decision after its position, which is the number that its line would have if the inputs were joined
-	copied io.ReaderAt
+	plan     *importPlan
+	copy     spool // each decision after its position, which is the number that its line would have if the inputs were joined
+	copied   io.ReaderAt
+	trimmed  *seal.Markers // by the plan
+	releases bool          // some line is one of once
 }
 
 // Check reads the inputs to their ends, and fails if there is any reason, known beforehand, to refuse a part of them.
@@ -73,7 +79,7 @@ func (im Importer) Check(ctx context.Context, inputs ...Input) (_ *Checked, err 
 	}
 	closing, err := c.plan.closing()
 	if err == nil && im.CheckNote != nil {
-		err = forEachNote(ctx, append(closing, c.plan.retirements...), im.CheckNote)
+		err = forEachNote(ctx, slices.Concat(closing, c.plan.retirements, c.plan.trims), im.CheckNote)
 	}
 	return c, err
 }
@@ -95,6 +101,7 @@ func (c *Checked) read(ctx context.Context, from Input, slots *rivals) error {
 				signs.add(l)
 			}
 		}
+		c.releases = c.releases || isRelease(l.Decision)
 		c.Lines, c.Decisions = start+l.Number, c.Decisions+1
 		_, err := fmt.Fprintf(&c.copy, "%d %s\n", c.Lines, l.toSend())
 		if err := cmp.Or(err, slots.add(c.Lines, l.Decision)); err != nil {
@@ -109,8 +116,54 @@ func (c *Checked) read(ctx context.Context, from Input, slots *rivals) error {
 }
 
 // Load makes the changes. It returns how many lines are done with.
+//
+// A release of once says that the run before it did nothing. If its log has gone another way in this cluster, that is another's run,
+// and the action could be done twice. So releases go last, and only into logs that have had no conflict. The others count as conflicts.
 func (c *Checked) Load(ctx context.Context) (done int, _ error) {
-	return c.load(ctx, c.plan, 0, c.decisions)
+	im, diverged := c.Importer, map[string]bool{}
+	var left Imported
+	im.Progress = func(line, decisions int, result Imported) {
+		for _, slot := range result.Conflicts {
+			if name, _, is := once.CutSlot(slot); is && c.releases {
+				diverged[name] = true
+			}
+		}
+		done = max(done, line)
+		c.Progress(done, decisions, result)
+	}
+	_, err := im.load(ctx, c.plan, 0, func(yield func(numbered, error) bool) {
+		for l, err := range c.decisions {
+			if err == nil && c.trimmed.Len() > 0 && c.trimmed.Stage(l.parseIf(batchSign).Slot) == seal.Retired {
+				left.Retired++
+			} else if (err != nil || !c.releases || !isRelease(l.parseIf(onceSign))) && !yield(l, err) {
+				return
+			}
+		}
+		if !c.releases || !yield(numbered{}, nil) {
+			return
+		}
+		for l, err := range c.decisions {
+			d := l.parseIf(onceSign)
+			if name, _, _ := once.CutSlot(d.Slot); isRelease(d) && diverged[name] {
+				left.Conflicts = append(left.Conflicts, d.Slot)
+			} else if (err != nil || isRelease(d)) && !yield(l, err) {
+				return
+			}
+		}
+	})
+	if count := left.Retired + len(left.Conflicts); count > 0 && err == nil {
+		im.Progress(c.Lines, count, left)
+	}
+	return done, err
+}
+
+func isRelease(d Decision) bool {
+	_, n, is := once.CutSlot(d.Slot)
+	if !is {
+		return false
+	}
+	record, valid := once.Decode(d.Value, n, once.Record{})
+	return valid && record.Kind == once.Release
 }
 
 // decisions reads the copy.
@@ -133,23 +186,28 @@ func (c *Checked) cutTrims() error {
 		return nil
 	}
 	for l, err := range c.decisions {
-		var d Decision
-		if err == nil && bytes.Contains(l.text, []byte(`\u001fb`)) {
-			err = d.UnmarshalJSON(l.text)
-		}
-		if trims.Note(d.Slot); err != nil {
+		if trims.Note(l.parseIf(batchSign).Slot); err != nil {
 			return err
 		}
 	}
-	var spans []stream.Span
-	for _, note := range c.plan.retirements {
-		spans = append(spans, *note.Retired)
-	}
-	c.plan.retirements = nil
-	for _, span := range trims.Cut(spans) {
-		c.plan.retirements = append(c.plan.retirements, Note{Retired: &span})
+	c.plan.retirements = slices.DeleteFunc(c.plan.retirements, func(n Note) bool { return chain.IsTrim(n.Retired.Span) })
+	cut := slices.DeleteFunc(trims.Cut(c.plan.retired), func(span stream.Span) bool { return !chain.IsTrim(span.Span) })
+	c.trimmed = stream.SetOf(cut, seal.Retired)
+	for _, span := range stream.SpansOf(c.trimmed) {
+		c.plan.trims = append(c.plan.trims, Note{Retired: &span})
 	}
 	return nil
+}
+
+// Every line of the copy with a batch of a chain, or a record of once, has one of these.
+const batchSign, onceSign = `\u001fb`, "/once/"
+
+// parseIf returns the zero Decision for a line without a sign, which spares most lines the parsing.
+func (n numbered) parseIf(sign string) (d Decision) {
+	if bytes.Contains(n.text, []byte(sign)) {
+		_ = d.UnmarshalJSON(n.text) // it has been checked
+	}
+	return d
 }
 
 // Close frees the copy of the input.

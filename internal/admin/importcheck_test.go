@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -184,5 +185,50 @@ func TestATrimIsImportedOnlyUpToTheLastBatchOfTheInput(t *testing.T) {
 		if err := checkAndLoad(t, importer, file); err != nil || bound != want {
 			t.Errorf("with the slot %s it trims before %q: %v", last, bound, err)
 		}
+	}
+}
+
+func TestAChainThatTheClusterRefusesTrimsNothing(t *testing.T) {
+	var sent string
+	importer := admin.Importer{Progress: func(int, int, admin.Imported) {}}
+	importer.Send = func(_ context.Context, batch []byte) (admin.Imported, error) {
+		sent = string(batch)
+		return admin.Imported{}, errors.New("the chain has other entries in this cluster")
+	}
+	importer.Apply = func(_ context.Context, n admin.Note) error {
+		t.Error("it has retired ", n.Retired)
+		return nil
+	}
+	err := checkAndLoad(t, importer, `{"verdict_export":"header"}
+{"retired":{"prefix":"c\u001fb","before":"c\u001fb0000000000000005"}}
+{"slot":"c\u001fb0000000000000004","value":"trimmed","key":"chain"}
+{"slot":"c\u001fb0000000000000005","value":"kept","key":"chain"}
+{"verdict_export":"trailer","lines":3}`)
+	if err == nil || !strings.Contains(sent, "kept") || strings.Contains(sent, "trimmed") {
+		t.Errorf("it has sent %s: %v", sent, err)
+	}
+}
+
+func TestAReleaseIsNotImportedBehindAnotherCallersClaim(t *testing.T) {
+	var file string
+	for _, record := range []string{"taken/once/1 release", "free/once/1 release", "taken/once/0 claim", "free/once/0 claim"} {
+		slot, kind, _ := strings.Cut(record, " ")
+		file += fmt.Sprintf(`{"slot":%q,"value":"once/2 %s %064d 1\n","key":"k"}`+"\n", slot, kind, 0)
+	}
+	var sent, printed []string
+	importer := admin.Importer{Progress: func(_, _ int, result admin.Imported) { printed = append(printed, result.Conflicts...) }}
+	importer.Send = func(_ context.Context, batch []byte) (result admin.Imported, _ error) {
+		var decisions []admin.Decision
+		err := json.Unmarshal(batch, &decisions)
+		for _, d := range decisions {
+			if sent = append(sent, d.Slot); d.Slot == "taken/once/0" {
+				result.Conflicts = []string{d.Slot}
+			}
+		}
+		return result, err
+	}
+	err := checkAndLoad(t, importer, file)
+	if got := fmt.Sprint(sent, printed); err != nil || got != "[taken/once/0 free/once/0 free/once/1] [taken/once/0 taken/once/1]" {
+		t.Errorf("it has sent and printed %s: %v", got, err)
 	}
 }

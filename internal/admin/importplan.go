@@ -21,6 +21,7 @@ type importPlan struct {
 	omit    func(slot string) bool
 
 	retirements             []Note // that are still to be applied, before any further decision
+	trims                   []Note // which follow the decisions, since a node can compare a chain with its own only before that is trimmed
 	seals                   []Note // and rules
 	retired, skipped, loose []stream.Span
 	kept                    undated

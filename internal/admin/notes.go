@@ -122,10 +122,14 @@ func (c *Client) CheckSpares(ctx context.Context, n Note, confirmed bool) error 
 		return nil
 	}
 	size, err := c.Estimate(ctx, *n.Retired)
-	if err == nil && size.Records > 0 {
-		return fmt.Errorf("the export has retired %v, where this cluster holds about %d slots: %s", n.Retired, size.Records, c.deletionAdvice(ctx, n))
+	if err != nil || size.Records == 0 {
+		return err
 	}
-	return err
+	// An estimate may count the names that a span spares, and an earlier run may have loaded those.
+	if read, err := c.Books(ctx); err != nil || stream.SetOf(retention.Contents(read).Retirements(), seal.Retired).StageOf(n.Retired.Span) == seal.Retired {
+		return err
+	}
+	return fmt.Errorf("the export has retired %v, where this cluster holds about %d slots: %s", n.Retired, size.Records, c.deletionAdvice(ctx, n))
 }
 
 func (c *Client) deletionAdvice(ctx context.Context, n Note) string {

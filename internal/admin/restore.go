@@ -139,5 +139,6 @@ func (c *Client) Spread() (clients []*Client) {
 func (c *Client) startingAt(address string) *Client {
 	one := &Client{Addresses: c.Addresses, Access: c.Access, Cluster: c.Cluster, Timeout: c.Timeout, Hint: c.Hint}
 	one.chosen.Store(&address)
+	one.shunned.Store(c.shunning())
 	return one
 }

@@ -50,7 +50,7 @@ func (c *Client) Loaded(ctx context.Context, tables string) (map[uint32]retentio
 func (c *Client) Near(layout *topology.Map, group uint32) *Client {
 	var near []string
 	for _, seat := range layout.Groups[group] {
-		if holder, _ := layout.Node(seat.Node); slices.Contains(c.Addresses, holder.Address) {
+		if holder, _ := layout.Node(seat.Node); slices.Contains(c.Addresses, holder.Address) && !c.shuns(holder.Address) {
 			near = append(near, holder.Address)
 		}
 	}

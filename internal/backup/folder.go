@@ -174,6 +174,7 @@ type Report struct {
 	Damage []string `json:"damage,omitempty"`
 
 	sound     []segment
+	unsound   []unsound
 	tables    []table // by set and group, with those that have a fault
 	unopened  bool    // it is encrypted, and no key was given
 	unbroken  int     // so many of them follow each other from the first
@@ -321,10 +322,17 @@ func (f Folder) survey(ctx context.Context, wholeTables bool, check func(*segmen
 	for _, s := range found.strays {
 		r.add(s, true)
 	}
-	together := join(r.sound)
+	r.unsound = found.unsound
 	if err := r.addTables(ctx, f, wholeTables); err != nil {
 		return r, err
 	}
+	r.findConflicts()
+	return r, nil
+}
+
+func (r *Report) findConflicts() {
+	together := join(r.sound)
+	r.conflicts, r.Conflicts = nil, nil
 	for _, t := range r.tables {
 		for _, c := range t.summary.Conflicts {
 			together.addConflict(c)
@@ -336,7 +344,6 @@ func (f Folder) survey(ctx context.Context, wholeTables bool, check func(*segmen
 			r.conflicts, r.Conflicts = append(r.conflicts, c), append(r.Conflicts, c.Slot)
 		}
 	}
-	return r, nil
 }
 
 // addTables follows the segments, so that it finds every table which one of those counts on. Only mixed backups have several sets.

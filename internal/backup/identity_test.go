@@ -147,6 +147,35 @@ func TestAcceptedDamageCostsOnlyThePiecesThatAreDamaged(t *testing.T) {
 	}
 }
 
+func TestAcceptedDamageCostsOnlyOneWriteOfAMergedSegment(t *testing.T) {
+	for _, encrypted := range []bool{false, true} {
+		t.Run(fmt.Sprint(encrypted), func(t *testing.T) {
+			t.Parallel()
+			f, _ := memFolder(t)
+			var public archive.Keys
+			if encrypted {
+				public, f.Keys = newKeys(t)
+			}
+			w, err := openWriter(t.Context(), f, "old", public)
+			must(t, err)
+			for i := range 33 {
+				h := header{Decisions: 1, place: place{Complete: time.Now()}}
+				if i == 0 {
+					h.Retired = prefixes("s/32")
+				}
+				must(t, w.append(t.Context(), h, fmt.Appendf(nil, `{"slot":"s/%d","value":"v","key":"k"}`+"\n", i)))
+			}
+			must(t, errors.Join(w.merge(t.Context(), t.Context()), w.prune(t.Context(), time.Now().Add(time.Hour))))
+			rewrite(t, f, f, w.chain[0].name(), func(b []byte) []byte { b[len(b)-int(trailerBytes+w.chain[0].Bytes)+30]++; return b })
+			c := startTarget(t)
+			state, err := c.restore(f, true)
+			if held := c.held(); err != nil || state.Complete != "" || len(held) != 31 || held["s/0"].Decided || held["s/32"].Decided {
+				t.Error(state, len(held), err)
+			}
+		})
+	}
+}
+
 func TestTheTablesOfBothMixedBackupsAreRestored(t *testing.T) {
 	t.Parallel()
 	old, target := newTabled(2, 9), startTarget(t)

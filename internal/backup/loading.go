@@ -34,6 +34,8 @@ import (
 const (
 	// A restore has loadsPerNode under way for each node, up to maxLoads, and fills as many lanes.
 	loadsPerNode, maxLoads = 3, 32
+	// loadsPerEndpoint is how many a node has room for from one identity, with some left for other requests.
+	loadsPerEndpoint = 7
 	// fillingBytes is shared by the groups that are being filled, as far as each gets leastLoadBytes.
 	fillingBytes, leastLoadBytes = 1 << 30, 64 << 10
 	// loadBytes is where a load ends if there is room.
@@ -64,7 +66,7 @@ type tableLoad struct {
 
 func (r Restore) newTableLoad(ctx context.Context, report Report, layout *topology.Map) (*tableLoad, error) {
 	l := &tableLoad{Restore: r, report: report, layout: layout, omit: r.omitted(report), doubt: join(report.sound).PlainText, advanced: func() {}}
-	l.loads = newWindow(min(loadsPerNode*len(layout.Nodes), maxLoads))
+	l.loads = newWindow(min(loadsPerNode*len(layout.Nodes), loadsPerEndpoint*len(r.Cluster.Addresses), maxLoads))
 	l.subject, l.unsure = r.subjectOf(report), isLoading(layout)
 	if layout.Restore.TakesTables() && !strings.HasPrefix(layout.Restore.Loaded, l.subject) {
 		return nil, errOtherTables
@@ -381,14 +383,20 @@ func (r Restore) Help(ctx context.Context) error {
 		return err
 	}
 	l.advanced = func() { r.Progress(l.done) }
-	for l.advanced(); len(l.own()) > 0 && !isLoading(layout); {
+	found := layout.Restore.TablesWord() // which a run that has stopped may have left
+	begun := func() bool {
+		return isLoading(layout) && (layout.Restore.TablesWord() != found || strings.HasPrefix(found, l.mark()))
+	}
+	for l.advanced(); len(l.own()) > 0 && !begun(); {
 		if err := layout.Restore.CheckNext(topology.Restore{Stage: topology.RestoreLoading, Source: report.Cluster, Loaded: layout.Restore.Loaded}); err != nil {
 			return err
 		}
-		r.Waiting(fmt.Sprintf("share 1/%d has not begun to load tables", r.Share.Among))
+		r.Waiting(fmt.Sprintf("share 1/%d has not begun to load these tables; it needs the same copy of the backup, and the same options", r.Share.Among))
 		if !sleep.For(ctx, sharePause) {
 			return ctx.Err()
 		} else if layout, err = r.Cluster.CurrentMap(ctx); err != nil {
+			return err
+		} else if l.before, err = r.Cluster.Loaded(ctx, l.name); err != nil {
 			return err
 		}
 	}

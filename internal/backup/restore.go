@@ -85,6 +85,11 @@ func (r Restore) run(ctx context.Context) (state topology.Restore, _ error) {
 	if err != nil {
 		return state, err
 	}
+	if r.AcceptDamage {
+		if err := report.salvageSegments(ctx, r.Folder); err != nil {
+			return state, err
+		}
+	}
 	state.Source = report.Cluster
 	if err := layout.Restore.CheckNext(state); err != nil {
 		return state, err
@@ -223,7 +228,7 @@ func (r Restore) checkDecisions(ctx context.Context, report Report, layout *topo
 		return err
 	}
 	omit, doubts := r.omitted(report), all.doubts()
-	suspect := doubts != nil && r.Undated == ""
+	suspect := doubts != nil && r.Undated == "" || slices.ContainsFunc(report.sound, func(s segment) bool { return s.salvaged })
 	check := func(d admin.Decision) error { return cmp.Or(ctx.Err(), d.CheckFor(layout), checkKey(ctx, d)) }
 	for _, d := range report.winners {
 		suspect = suspect || check(d) != nil
@@ -459,7 +464,10 @@ func (l *loading) write(ctx context.Context, to io.Writer, head []any, tail any)
 		}
 	}
 	for _, s := range l.report.sound {
-		err := l.check(ctx, &s) // again: hours may have passed, and no import can be undone
+		var err error
+		if !s.salvaged {
+			err = l.check(ctx, &s) // again: hours may have passed, and no import can be undone
+		}
 		if err == nil {
 			err = l.unpack(ctx, s, to)
 		}

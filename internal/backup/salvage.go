@@ -2,18 +2,24 @@ package backup
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
+	"iter"
+	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/archive"
 )
 
-// What is sound in a damaged table can be used without its index, and without the pieces before it.
+// What is sound in a damaged table can be used without its index, and without the pieces before it. So can the sound members of a segment.
+
+const zstdMagic, gzipMagic, ageMagic = "\x28\xb5\x2f\xfd", "\x1f\x8b\x08", "age-"
 
 // salvage finds the data of each table whose index is lost, and sums up what can be read of each damaged table.
 func (f Folder) salvage(ctx context.Context, tables []table, encrypted bool) (err error) {
@@ -59,9 +65,9 @@ const maxLostPieces = 1 << 12
 // nextSoundPiece returns the next piece that matches its checksum, or io.EOF. A length may be damaged too, so it tries each
 // place that looks like the start of a piece. The checksum covers the piece's number, so no value in one can pass for another.
 func (r *tableReader) nextSoundPiece() ([]byte, error) {
-	magic := "\x28\xb5\x2f\xfd" // of zstd
+	magic := zstdMagic
 	if r.table.Encrypted {
-		magic = "age-"
+		magic = ageMagic
 	}
 	for ; ; r.ahead = r.ahead[1:] {
 		if enough, err := r.readAhead(pieceHeadBytes + len(magic)); err != nil {
@@ -99,4 +105,104 @@ func (r *tableReader) readAhead(size int) (enough bool, err error) {
 		return true, nil
 	}
 	return false, err
+}
+
+// salvageSegments adds the unsound segments that have a sound header of the cluster and no sound parts. They follow the unbroken ones,
+// so no time, seal or place of progress rests on them.
+func (r *Report) salvageSegments(ctx context.Context, f Folder) error {
+	defer r.findConflicts()
+	for _, u := range r.unsound {
+		s := u.segment
+		if !r.broken || s.Cluster != r.Cluster || s.End == "" || slices.ContainsFunc(r.sound, func(other segment) bool { return s.covers(&other) || other.covers(&s) }) {
+			continue
+		}
+		lines, err := f.soundLines(ctx, &s)
+		if err != nil {
+			return err
+		}
+		s.salvaged, s.checked, s.Decisions = true, false, 0
+		for text := range lines {
+			s.Decisions += bytes.Count(text, []byte("\n"))
+		}
+		r.sound, r.Decisions = slices.Insert(r.sound, r.unbroken, s), r.Decisions+s.Decisions
+	}
+	return nil
+}
+
+// soundLines yields the text of each member of a damaged segment that passes its own checksum, and has only valid decisions.
+func (f Folder) soundLines(ctx context.Context, s *segment) (iter.Seq[[]byte], error) {
+	var content []byte
+	file, err := f.open(ctx, s.name())
+	if err == nil {
+		content, err = io.ReadAll(file)
+		file.Close()
+	}
+	if err != nil && !isDamage(err) {
+		return nil, err
+	}
+	return func(yield func([]byte) bool) {
+		for rest := content; len(rest) > 0; {
+			text, size := f.memberAt(rest, s.Encrypted)
+			if rest = rest[max(size, 1):]; len(text) > 0 && areDecisions(text) && !yield(text) {
+				return
+			}
+		}
+	}, nil
+}
+
+// memberAt returns the text and the size of the sound member or piece with which some bytes begin, if they do.
+func (f Folder) memberAt(start []byte, encrypted bool) (text []byte, size int) {
+	in := bytes.NewReader(start)
+	packed := in
+	if encrypted {
+		if !bytes.HasPrefix(start[min(pieceHeadBytes, len(start)):], []byte(ageMagic)) {
+			return nil, 0
+		}
+		piece, err := readPiece(in, "", nil)
+		if err == nil {
+			piece, err = f.decrypt(true, piece)
+		}
+		if packed = bytes.NewReader(piece); err != nil {
+			return nil, 0
+		}
+	} else if !bytes.HasPrefix(start, []byte(gzipMagic)) {
+		return nil, 0
+	}
+	z, err := gzip.NewReader(packed)
+	if err != nil {
+		return nil, 0
+	}
+	z.Multistream(false)
+	if text, err = io.ReadAll(z); err != nil {
+		return nil, 0
+	}
+	return text, len(start) - in.Len()
+}
+
+func areDecisions(text []byte) bool {
+	for _, err := range admin.ReadLines(bytes.NewReader(text), 0) {
+		if err != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// readSalvaged is readLines for such a segment.
+func (f Folder) readSalvaged(ctx context.Context, s *segment, use func(lines io.Reader) error) error {
+	lines, err := f.soundLines(ctx, s)
+	if err != nil || s.Decisions == 0 {
+		return err
+	}
+	out, in := io.Pipe()
+	defer func() { _ = out.Close() }() // a pipe always closes
+	go func() {
+		defer func() { _ = in.Close() }()
+		for text := range lines {
+			if _, err := in.Write(text); err != nil {
+				return
+			}
+		}
+	}()
+	return use(out)
 }

@@ -534,6 +534,26 @@ func TestABackupEndsOverALinkThatIsTooSlowForAllItsRequestsAtOnce(t *testing.T) 
 	})
 }
 
+func TestABackupEndsThoughItsLinkSlowsOnceItAsksForMuch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTabled(40, 800)
+		f, _ := memFolder(t)
+		b, asked, sharing := c.backup(f), new(atomic.Int64), new(atomic.Int64)
+		b.TablePiece = func(ctx context.Context, group uint32, after string) ([]byte, string, error) {
+			shared := sharing.Add(1) > 1
+			defer sharing.Add(-1)
+			if time.Sleep(time.Second); asked.Add(1) > 100 && (shared || sharing.Load() > 1) {
+				time.Sleep(4 * time.Second)
+				return nil, "", admin.UnavailableError{}
+			}
+			return c.piece(ctx, group, after)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Hour)
+		defer cancel()
+		must(t, b.Run(ctx))
+	})
+}
+
 // An interrupted load may have reached only a minority. If the next backup lacked that slot, a majority could decide it anew.
 func TestAnInterruptedRestoreGoesOnOnlyWithTheSameTables(t *testing.T) {
 	t.Parallel()
@@ -602,13 +622,30 @@ func TestARunDoesNotForgetTheLoadsOfOneThatOvertookIt(t *testing.T) {
 }
 
 // The first copy could not know whether that one's loads have ended.
-func TestNoShareJoinsARunThatHasNone(t *testing.T) {
+func TestNoShareJoinsARunThatHasNoneButEachWaitsForTheNext(t *testing.T) {
 	f := newTabled(2, 9).backedUp(t)
 	c, _ := startShaped(t, local.Config{Nodes: 3, Groups: 2, ForRestore: true})
 	c.interrupt(Folder{Archive: unreachable{f.Archive, filesOf(t, f, dataSuffix)[1]}})
 	helper := c.restoring(f)
-	helper.Share = Share{1, 2}
-	if err := helper.Help(t.Context()); !strings.Contains(fmt.Sprint(err), "other options") {
-		t.Error(err)
+	first, waits, ended := helper, make(chan string, 1), make(chan error, 1)
+	first.Share, helper.Share, helper.Waiting = Share{0, 2}, Share{1, 2}, func(why string) {
+		select {
+		case waits <- why:
+		default:
+		}
+	}
+	go func() { ended <- helper.Help(t.Context()) }()
+	select {
+	case <-waits:
+	case err := <-ended:
+		t.Fatal("it has not waited for its first share: ", err)
+	}
+	report, err := f.Status(t.Context())
+	must(t, err)
+	if loaded, err := c.Loaded(t.Context(), first.subjectOf(report)+" "); err != nil || loaded[1].Decisions > 0 {
+		t.Error("it has loaded its table: ", loaded, err)
+	}
+	if _, err := first.Run(t.Context()); errors.Join(err, <-ended) != nil || len(c.held()) != 9 {
+		t.Error("once the first share has begun: ", err)
 	}
 }

@@ -35,7 +35,7 @@ func (a *api) checkImportedChains(ctx context.Context, decisions []admin.Decisio
 	for name, slots := range byChain {
 		checking.Go(func() error {
 			here, err := a.node.Chains().Find(ctx, name)
-			if err != nil && !errors.Is(err, chain.ErrRetired) && !errors.Is(err, chain.ErrDamaged) { // an import applies its trims first
+			if err != nil && !errors.Is(err, chain.ErrRetired) && !errors.Is(err, chain.ErrDamaged) { // a restore applies its trims first
 				return problem.Unavailable.Because("chain %q: %v; it is safe to send the same decisions again", name, err)
 			} else if slices.ContainsFunc(slots, func(d admin.Decision) bool { return !here.Fits(d.Slot, d.Value) }) {
 				return problem.BadRequest.Because("the chain %q has other entries in this cluster, or its lines are damaged, so numbers could repeat; "+

@@ -481,3 +481,10 @@ Found in release 0.2.0:
 - [A hung disk kept every read in memory](a-hung-disk-kept-every-read.md)
 - [Two changes of members never ended](changes-of-members-that-never-ended.md)
 - [Markers outgrew a message](markers-outgrew-a-message.md)
+- [A restore and a backup gave up at a 429 that they had caused](tools-took-429-for-final.md)
+- [One frozen node or hung disk made a restore crawl](restore-crawled-beside-a-bad-node.md)
+- [A backup stalled once its link slowed](backup-stalled-once-its-link-slowed.md)
+- [A restore that went on in shares waited for ever](share-took-an-old-mark-for-its-first.md)
+- [A repeated import asked for leave to delete](repeated-import-asked-to-delete.md)
+- [An imported trim replaced another chain of that name](imported-trim-rewound-a-chain.md)
+- [An imported release freed another caller's run](imported-release-freed-another-run.md)

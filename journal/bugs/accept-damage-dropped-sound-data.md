@@ -6,8 +6,8 @@
 
 **Cause.** Only the index named the data. A run did not record what it left out, so the next could not know that it would repeat every load.
 
-**Fix.** The data is found by its name, and each sound piece by its checksum. The cluster's map has a hash of what is left out, and a run with the same hash goes on. A damaged segment is still left out whole.
+**Fix.** The data is found by its name, and each sound piece by its checksum. The cluster's map has a hash of what is left out, and a run with the same hash goes on. Of a damaged segment, the header and each member that passes its own checksum are used. One whose header is damaged is left out whole, since nothing else shows its cluster.
 
-**Test.** `TestAcceptedDamageCostsOnlyThePiecesThatAreDamaged`, `TestAnInterruptedRestoreOfTheSameDamageGoesOn`.
+**Test.** `TestAcceptedDamageCostsOnlyThePiecesThatAreDamaged`, `TestAcceptedDamageCostsOnlyOneWriteOfAMergedSegment`, `TestAnInterruptedRestoreOfTheSameDamageGoesOn`.
 
-**Cost.** A damaged table is read twice more.
+**Cost.** A damaged table is read twice more, and a damaged segment is held in memory.
