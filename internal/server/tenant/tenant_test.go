@@ -96,3 +96,27 @@ func TestBeatsWaitForNoOtherCallAndTakeNoneOfTheRate(t *testing.T) {
 		}
 	})
 }
+
+func TestWaitersLookAgainNoFasterThanTheRateAndKeepOutNoCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		id := &access.Identity{Name: "jobs", Rights: access.Rights{Rate: 100}}
+		tenant, withinASecond := new(Set).Of(id), 0
+		for range 5000 {
+			switch next := tenant.ReserveLook(id, 10*time.Second); {
+			case next > 10*time.Second:
+				t.Fatal("a wait is drawn out to", next)
+			case next <= time.Second:
+				withinASecond++
+			}
+		}
+		if withinASecond < 100 || withinASecond > 130 {
+			t.Errorf("%d waiters may look within a second", withinASecond)
+		}
+		if hold, refusal := tenant.Reserve(id, 1); hold > 0 || refusal != nil {
+			t.Errorf("a call is held for %v, and gets %v", hold, refusal)
+		}
+		if time.Sleep(11 * time.Second); tenant.ReserveLook(id, time.Minute) > 0 {
+			t.Error("looks that came to nothing are still paid for")
+		}
+	})
+}
