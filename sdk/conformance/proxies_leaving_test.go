@@ -67,7 +67,7 @@ func TestHAProxyDecidesAStreamedValueWholeOrNotAtAll(t *testing.T) {
 // Nothing may be passed on then, since the caller's departure would end the value there.
 func TestHAProxyRefusesAStreamedValueThatFillsItsBufferBeforeItEnds(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 3})
-	address, _ := c.startProxy(t, "haproxy.cfg", append(withoutChecks(), "bufsize 98304", "bufsize 16384", "time 10s if METH_PUT", "time 1m if METH_PUT")...) // so that it fills in time
+	address, _ := c.startProxy(t, "haproxy.cfg", append(withoutChecks(), "bufsize 98304", "bufsize 16384", "time 10s if gives_value", "time 1m if gives_value")...) // so that it fills in time
 	conn := c.dial(t, address, "h2")
 	frames := c.beginOn(conn, "cut", nil, false)
 	must(t, conn.SetDeadline(time.Now().Add(patience)))

@@ -401,12 +401,16 @@ func (c *cluster) beginInHTTP2(t *testing.T, address, slot string, headers []str
 }
 
 func (c *cluster) beginOn(conn net.Conn, slot string, headers []string, end bool) *http2.Framer {
+	return c.beginAs(conn, "PUT", "/v1/slots/"+slot, headers, end)
+}
+
+func (c *cluster) beginAs(conn net.Conn, method, path string, headers []string, end bool) *http2.Framer {
 	io.WriteString(conn, http2.ClientPreface)
 	frames := http2.NewFramer(conn, conn)
 	_ = frames.WriteSettings()
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
-	usual := []string{":method", "PUT", ":scheme", "https", ":authority", "verdict", ":path", "/v1/slots/" + slot, "authorization", "Bearer " + c.Client.Token()}
+	usual := []string{":method", method, ":scheme", "https", ":authority", "verdict", ":path", path, "authorization", "Bearer " + c.Client.Token()}
 	for field := range slices.Chunk(append(usual, headers...), 2) {
 		_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
 	}
