@@ -3,6 +3,7 @@ package stream
 import (
 	"slices"
 
+	"github.com/verdict-project/verdict/internal/core/chain"
 	"github.com/verdict-project/verdict/internal/core/seal"
 )
 
@@ -20,6 +21,9 @@ func IsUndated(name string) bool { return hasFalseDate(name, func(seal.Span) boo
 
 // hasFalseDate finds each date of a name that runs on into a word, and tests the least loose span that holds the name by that date.
 func hasFalseDate(name string, test func(least seal.Span) bool) bool {
+	if _, ofChain := chain.Of(name); ofChain { // that release had no chains, elections or claims
+		return false
+	}
 	for i := range len(name) {
 		if name[i] != '1' && name[i] != '2' { // the first digit of every year
 			continue

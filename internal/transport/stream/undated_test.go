@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/verdict-project/verdict/internal/core/chain"
 	"github.com/verdict-project/verdict/internal/core/seal"
 )
 
@@ -39,5 +40,12 @@ func BenchmarkASealedNameBesideManyRetirements(b *testing.B) {
 				_ = IsUndated(name) && MayHaveBeenDeleted(name, set)
 			}
 		})
+	}
+}
+
+func TestNoSlotOfAChainMayHaveBeenDeleted(t *testing.T) {
+	const name = "inv/2025/01/01HQ3V"
+	if slot := (&chain.Chain{Name: name}).NextSlot(); !IsUndated(name) || IsUndated(slot) {
+		t.Errorf("the name is undated: %t, and its chain's slot: %t", IsUndated(name), IsUndated(slot))
 	}
 }
