@@ -104,6 +104,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 |---|---|---|
 | [Admission](admission.md) | A limit and a queue, in place of four designs that measured the overload; a collapse on two cores was priority inversion in Go's run queue, so clients' input now takes turns; a long line refuses calls as they arrive | One fixed limit suits slow disks and a saturated processor alike. |
 | [An overload ends with its cause](an-overload-ends-with-its-cause.md) | The collapse after a freeze shows on one core and in the simulator; each destination has a window that follows the delay of echoes, and clients' repeats have budgets | The crowd of clients was its only cause. |
+| [One gate](one-gate.md) | Chains, claims, `once` and elections declare what they need, and one gate charges, admits, checks, counts and logs them | Posing as one slot's request gives a call that slot's guards. |
 | [Cheap refusals](cheap-refusals.md) | A refusal in HTTP/2 takes about 2.5 µs and begins sooner; no node is shunned for the stalls of a surge; admission has a timing wheel | Refusals are what a surge costs. |
 | [Links that stall](links-that-stall.md) | The receiver tells a stall from a queue, and a link that stalls sends few packets | Only the windows were at fault. |
 | [Sparing the other sets](sparing-the-other-sets.md) | A call that the Go client sends through a node without a seat takes no room in that node's window | The senders' cores were the only cause. |

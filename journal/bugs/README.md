@@ -488,3 +488,11 @@ Found in release 0.2.0:
 - [A repeated import asked for leave to delete](repeated-import-asked-to-delete.md)
 - [An imported trim replaced another chain of that name](imported-trim-rewound-a-chain.md)
 - [An imported release freed another caller's run](imported-release-freed-another-run.md)
+- [Nodes that had stepped aside kept calls waiting for a silent one](asides-kept-calls-at-a-silent-node.md)
+- [What a node remembered of chains kept whole requests and chunks in memory](hints-of-chains-kept-whole-chunks.md)
+- [A trim ignored its body](a-trim-ignored-its-body.md)
+- [A withdrawn right still claimed a name, and ended no wait](a-withdrawn-right-claimed-a-name.md)
+- [Claims and waiters passed the rate limit](claims-and-waiters-passed-the-rate-limit.md)
+- [Recipes showed their secrets in the slow log, and stored bytes uncounted](recipes-escaped-the-log-and-the-metric.md)
+- [HAProxy's guards knew only `PUT`](haproxy-guarded-only-puts.md)
+- [A seal beside a rule made a kept chain unreadable](a-seal-beside-a-rule-hid-a-chain.md)

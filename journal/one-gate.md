@@ -1,0 +1,43 @@
+# One gate
+
+## The problem
+
+Plain proposals pass one entry, `gateBurst.Submit`, which checks, charges, counts and logs them. Chains, claims, `once` and elections came later. Each made up one slot's request
+to get through that entry, and added whatever else it thought of. Model-run tests then found eleven scripts' worth of gaps, each where the made-up request differed from the real call:
+
+| the call really | its stand-in said | so |
+|---|---|---|
+| has a thousand names | one name | [a withdrawn right claimed a name](bugs/a-withdrawn-right-claimed-a-name.md), and [claims passed the rate limit](bugs/claims-and-waiters-passed-the-rate-limit.md) |
+| has a key or a token | none | [the slow log showed it](bugs/recipes-escaped-the-log-and-the-metric.md) |
+| asks for 3,000 slots | one | a surge of claims kept a healthy cluster overloaded |
+| is a trim | nothing, since it had no stand-in | [its body was ignored](bugs/a-trim-ignored-its-body.md) |
+
+## The choice
+
+A table of routes (`server/recipes.go`) says what body each takes. It is shared with the proxy. A call then *declares* its names, right, value, secret and wait (`server/declared.go`),
+and the same entry as before does the rest. The tests walk the table, and try each guard on each row.
+
+We did not fold plain proposals into declarations. They are answered by callback and allocate nothing, and a declaration has a slice and a closure. They share the entry, and differ in three methods.
+
+## Admitting a claim
+
+The node's admission refuses single slots, so one refusal in a thousand wasted a whole claim, and in an overload every claim met one.
+
+| option | |
+|---|---|
+| Bound each step of a claim | Not built. A refusal in the second step wastes the first, and the claims that are half done are unbounded. |
+| Bound the names of the claims at work, in one queue | The rough patch that proved the cause. A claim of two names waits behind large ones, and a claim that waits for a rival keeps out that rival. |
+| The same with a room for small claims, and no seat while waiting for a rival | Chosen. |
+
+Five one-core nodes served 44 claims of 1,000 names a second. They were offered 22, and three times their capacity for 3 s. Before, no claim was in time 36 s after the surge, and 4 to 8% of another tenant's proposals were.
+Now none of that tenant's 13,835 proposals was late, and the longest took 116 ms. The claims were normal 9 s after the surge. **The goal was 2 s.** The Go client keeps asking for its backlog, 330 claims, and the
+spare capacity is 22 a second, so only shedding it would be quicker.
+
+The bound is fixed, at two of the largest claims for every two threads. Over long links, where a claim mostly waits, that allows fewer of them than the processors could serve.
+
+## What is left
+
+- Appends, `once` and elections are still admitted slot by slot. They need few slots at once, so a refusal wastes little.
+- The rooms go in order of arrival, and not by identity.
+- Beats have no name, and are limited beside the gate.
+- The routes of slots, listings and administrators have a table of their own, in `server/routes.go`.
