@@ -3,6 +3,7 @@ module github.com/verdict-project/verdict
 go 1.26.0
 
 require (
+	al.essio.dev/pkg/shellescape v1.6.1
 	connectrpc.com/connect v1.21.1
 	filippo.io/age v1.4.0
 	github.com/FastFilter/xorfilter v0.5.1

@@ -114,7 +114,7 @@ Exit codes:
 			return err
 		}
 		if err != nil {
-			return exit(exitUnknown, fmt.Errorf("%w%s\nThe entry may be in the chain, now or later. Ask again with --key %s", err, o.hint(), key))
+			return exit(exitUnknown, fmt.Errorf("%w%s\nThe entry may be in the chain, now or later. Ask again with %s", err, o.hint(), keyFlag(key)))
 		}
 		return nil
 	})

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -23,7 +24,8 @@ A claim loses only if another holds one of its names. The line then has that
 "name", and its "owner". Names have nothing to do with slots of the same name.
 
 Put -- before OWNER if it or a NAME may start with -. Give a --key of your own
-if this process may be killed.
+if this process may be killed. Draw it at random for each attempt, and keep it:
+all who share a key are told that they have won, so a payout's id is no key.
 
 Exit codes:
   0  this claim holds every NAME
@@ -31,12 +33,14 @@ Exit codes:
   4  the outcome is unknown or could not be printed, and this claim may win:
      run the command again with the key that it printed on standard error
   5  a NAME is sealed without a holder, or retired`,
-		Example: `  verdict claim --key payout-7 payout-7 invoice/1 invoice/2 && pay-out 7`,
+		Example: `  verdict claim payout-7 invoice/1 invoice/2 && pay-out 7`,
 	}
 	given := cmd.Flags().String("key", "", "a `KEY` that names this claim; with the same owner and names it gets the same answer again (default: a random one)")
 	return clientCommand(cmd, &o, cobra.MinimumNArgs(2), func(c *client.Client, args []string) error {
 		if *given == "" && cmd.Flags().Changed("key") {
 			return usagef("--key is empty, so a second run could not learn that the first had won")
+		} else if slices.Contains(args, "-") {
+			return usagef("claim does not read standard input, and - is no name here; give the names as arguments")
 		}
 		running, stop := untilKeyIsTold(cmd.Context())
 		defer stop()
@@ -54,7 +58,7 @@ Exit codes:
 			return err
 		}
 		if err != nil {
-			return exit(exitUnknown, fmt.Errorf("%w%s\nThe claim may win, now or later. Ask again with --key %s", err, o.hint(), key))
+			return exit(exitUnknown, fmt.Errorf("%w%s\nThe claim may win, now or later. Ask again with %s", err, o.hint(), keyFlag(key)))
 		}
 		return nil
 	})

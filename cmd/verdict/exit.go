@@ -67,14 +67,15 @@ func withExitCode(err error) error {
 	return exit(exitError, err)
 }
 
-// zeroIsAnAnswer lists the commands whose exit code 0 says "won", "decided", "complete" or "safe".
-var zeroIsAnAnswer = []string{"propose", "append", "head", "trim", "run", "read", "list", "check", "verify", "replay"}
+// zeroIsAnAnswer lists the commands whose exit code 0 says "won", "decided", "held", "complete" or "safe", even with one argument.
+var zeroIsAnAnswer = []string{"propose", "append", "head", "trim", "run", "read", "list", "watch", "claim", "holder", "show", "check", "verify", "replay"}
 
-// refuseHelpAsAnswer returns an error if such a command has shown its help in place of running, as it does when a
-// script passes it a value of -h. Only "verdict COMMAND --help", with nothing else, still exits 0.
+// refuseHelpAsAnswer returns an error if a command has shown its help in place of running, as it does when a script passes it a
+// value of -h. Only "verdict COMMAND --help", with nothing else, still exits 0, and so does -h for a command that is not on that list.
 func refuseHelpAsAnswer(cmd *cobra.Command, args []string) error {
 	helped, _ := cmd.Flags().GetBool("help") // false if there is no such flag
-	if !helped || !slices.Contains(zeroIsAnAnswer, cmd.Name()) || slices.Equal(args, append(strings.Fields(cmd.CommandPath())[1:], "--help")) {
+	isAlone := func(flag string) bool { return slices.Equal(args, append(strings.Fields(cmd.CommandPath())[1:], flag)) }
+	if !helped || cmd.Name() == "help" || isAlone("--help") || isAlone("-h") && !slices.Contains(zeroIsAnAnswer, cmd.Name()) {
 		return nil
 	}
 	return usagef("only the help was shown; put -- before arguments that may start with -")

@@ -3,15 +3,16 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/process/job"
 )
 
 func newLeaderCommand() *cobra.Command {
@@ -82,10 +83,11 @@ func newLeaderRunCommand() *cobra.Command {
 		Long: `Wait to become the leader of NAME, for ever or for --timeout if that is given.
 Then run COMMAND with the term in VERDICT_FENCE, and resign when it exits.
 
-COMMAND has a process group of its own, so it cannot read from a terminal.
-That group is passed the runner's signals, and is killed when COMMAND or the
+COMMAND has a process group of its own, and is killed if it reads from a terminal.
+That group is passed the runner's SIGINT, SIGTERM, SIGHUP and SIGQUIT, and COMMAND
+its SIGUSR1 and SIGUSR2. All that COMMAND has started is killed when it or the
 runner ends.
-If the term cannot be renewed, it gets SIGTERM, and SIGKILL a tenth of the
+If the term cannot be renewed, all that gets SIGTERM, and SIGKILL a tenth of the
 lease later, which is before a rival can win. A runner that is itself paused
 cannot do that, so what COMMAND changes must refuse older terms.
 
@@ -102,9 +104,9 @@ It exits with the code of COMMAND, or with a message and:
 	lease := cmd.Flags().Duration("lease", 10*time.Second, "how long rivals wait after this runner has fallen silent")
 	o.addFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		child := exec.Command(args[1], args[2:]...)
-		if child.Err != nil {
-			return exit(exitNotStarted, child.Err)
+		job.KeepIgnoring()
+		if err := exec.Command(args[1]).Err; err != nil {
+			return exit(exitNotStarted, err)
 		} else if !cmd.Flags().Changed("holder") {
 			*holder = host
 		}
@@ -119,7 +121,7 @@ It exits with the code of COMMAND, or with a message and:
 			if err != nil {
 				return err
 			}
-			err = lead(cmd.Context(), term, child, *lease/10)
+			err = lead(cmd.Context(), term, args[1:], *lease/10)
 			ctx, cancel := context.WithTimeout(context.Background(), min(*lease/5, o.timeout))
 			defer cancel()
 			_ = term.Resign(ctx) // or else rivals wait for the lease
@@ -129,38 +131,25 @@ It exits with the code of COMMAND, or with a message and:
 	return cmd
 }
 
-// lead runs a command until it exits. Once the term is lost, it has some grace to do so.
-func lead(stopped context.Context, term *client.Term, child *exec.Cmd, grace time.Duration) error {
-	signals := signalsToPassOn()
-	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
-	child.Env = append(os.Environ(), fmt.Sprint("VERDICT_FENCE=", term.Number))
+// lead runs a command until it exits. Once the term is lost, it has some grace to do so. Nothing that it has started is left afterwards.
+func lead(stopped context.Context, term *client.Term, command []string, grace time.Duration) error {
 	if stopped.Err() != nil || !term.Held() {
 		return exit(exitUnknown, fmt.Errorf("term %d has ended before the command began", term.Number))
 	}
-	send, err := startGroup(child)
+	running, err := job.Start(stopped, job.Spec{Args: command, Fence: term.Number, Stdout: os.Stdout, OwnGroup: true})
 	if err != nil {
 		return exit(exitNotStarted, err)
 	}
-	defer send(syscall.SIGKILL)
-	exited := make(chan error, 1)
-	go func() { exited <- child.Wait() }()
-	var overdue <-chan time.Time
-	for lost := term.Context().Done(); ; {
-		select {
-		case s := <-signals:
-			send(s)
-		case <-lost:
-			send(syscall.SIGTERM)
-			lost, overdue = nil, time.After(grace)
-		case <-overdue:
-			send(syscall.SIGKILL)
-		case err := <-exited:
-			if lost == nil {
-				return exit(exitUnknown, fmt.Errorf("the command of term %d was stopped, since %w", term.Number, context.Cause(term.Context())))
-			} else if err != nil {
-				return exit(exitCodeOf(child), nil)
-			}
-			return nil
+	select {
+	case <-term.Context().Done():
+		running.End(grace)
+		return exit(exitUnknown, fmt.Errorf("the command of term %d was stopped, since %w", term.Number, context.Cause(term.Context())))
+	case end := <-running.Exited:
+		if running.End(0); end.WantedTerminal {
+			return exit(exitError, errors.New("the command was killed, since it waited for the terminal, which it cannot use; give it its input another way"))
+		} else if end.Code != 0 {
+			return exit(end.Code, nil)
 		}
+		return nil
 	}
 }

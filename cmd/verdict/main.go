@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/internal/process"
+	"github.com/verdict-project/verdict/internal/process/job"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/peer"
 	"github.com/verdict-project/verdict/internal/vfs"
@@ -68,6 +69,8 @@ func addGroup(root *cobra.Command, heading string, commands ...*cobra.Command) {
 }
 
 func main() {
+	job.Keep()
+
 	// The first signal asks the command to stop; a second one kills it.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)

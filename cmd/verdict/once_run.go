@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/process/job"
 )
 
 const (
@@ -53,7 +55,9 @@ exits with 1 to 127, every caller exits with that code.
 
 A caller waits for as long as the runner lives, or for --timeout if that is given.
 In an outage the runner tries for 30 s to record the end, or likewise for --timeout.
-COMMAND has its fencing number in VERDICT_FENCE, and is passed the runner's signals.
+COMMAND has its fencing number in VERDICT_FENCE. It is passed the runner's SIGINT,
+SIGTERM, SIGHUP, SIGQUIT, SIGUSR1 and SIGUSR2. Unless it succeeds, all that it has
+started is ended with it, or with its runner.
 
 If COMMAND is killed or interrupted, or exits with 128 or more, or its runner
 dies, nobody knows what it did. It then runs again only by a takeover.
@@ -79,10 +83,12 @@ Other exit codes, which come with a message:
 }
 
 func (o *onceRunOptions) run(cmd *cobra.Command, name string, command []string) error {
-	opts := []client.OnceOption{client.NoWait(), client.WithLease(runLease)}
+	job.KeepIgnoring()
+	lease := runLease
 	if cmd.Flags().Changed("take-over-after") {
-		opts[1] = client.TakeOverAfter(o.takeOverAfter)
+		lease = o.takeOverAfter
 	}
+	opts := []client.OnceOption{client.NoWait(), client.WithLease(lease)}
 	if !cmd.Flags().Changed("request") {
 		opts = append(opts, client.AnyRequest())
 	}
@@ -93,7 +99,7 @@ func (o *onceRunOptions) run(cmd *cobra.Command, name string, command []string) 
 	defer c.Close()
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // a reader that has gone must not cost the result. To ignore the signal would pass that on to the command.
 	r := &runner{client: c, name: name, command: command, stdout: cmd.OutOrStdout(), stopped: cmd.Context(),
-		releaseOn: o.releaseOn, mayTakeOver: o.takeOver > 0 || o.takeOverAfter > 0, patience: recordPatience}
+		releaseOn: o.releaseOn, lease: lease, patience: recordPatience}
 	opts = append(opts, client.KeepRecording(r.isPatient))
 
 	waiting := cmd.Context()
@@ -104,14 +110,7 @@ func (o *onceRunOptions) run(cmd *cobra.Command, name string, command []string) 
 		r.patience = o.timeout
 	}
 	for wasOverdue := false; ; {
-		var result client.Result
-		ctx, cancel := context.WithTimeout(cmd.Context(), o.timeout)
-		if cmd.Flags().Changed("take-over") {
-			result, err = c.TakeOver(ctx, name, []byte(o.request), o.takeOver, r.act, opts...)
-		} else {
-			result, err = c.Once(ctx, name, []byte(o.request), r.act, opts...)
-		}
-		cancel()
+		result, err := o.try(cmd, r, opts)
 		open, inProgress := errors.AsType[*client.InProgressError](err)
 		switch {
 		case r.fence > 0:
@@ -119,15 +118,38 @@ func (o *onceRunOptions) run(cmd *cobra.Command, name string, command []string) 
 		case !inProgress:
 			return o.replay(cmd.Context(), r, result, err)
 		case open.Overdue && (wasOverdue || o.noWait): // twice, since after an outage a live runner needs a moment
-			return exit(exitUnknown, fmt.Errorf("run %d, claimed by %s, has not ended, and its runner is silent. Find out what it did; --take-over %[1]d runs the command again", open.Fence, open.Owner))
+			return exit(exitUnknown, fmt.Errorf("run %d, claimed by %s, has not ended, and its runner is silent. Find out what it did; --take-over %[1]d runs the command again", open.Fence, printable(open.Owner)))
 		case o.noWait || waiting.Err() != nil:
-			return exit(exitUnknown, fmt.Errorf("run %d, claimed by %s, has not ended", open.Fence, open.Owner))
+			return exit(exitUnknown, fmt.Errorf("run %d, claimed by %s, has not ended", open.Fence, printable(open.Owner)))
 		}
-		ctx, cancel = context.WithTimeout(waiting, runPoll)
-		_, _ = c.Once(ctx, name, []byte(o.request), nil, opts[1:]...) // which only waits for a change
+		ctx, cancel := context.WithTimeout(waiting, runPoll)
+		_, _ = c.Once(ctx, name, []byte(o.request), nil, o.takingOver(opts[1:])...) // which only waits for a change
 		cancel()
 		wasOverdue = open.Overdue
 	}
+}
+
+// try makes one attempt to claim the name. It asks to take over only from a run that it has just found open, so that the runner knows whether one may have come before.
+func (o *onceRunOptions) try(cmd *cobra.Command, r *runner, opts []client.OnceOption) (client.Result, error) {
+	ctx, cancel := context.WithTimeout(cmd.Context(), o.timeout)
+	defer cancel()
+	r.takesOver = cmd.Flags().Changed("take-over")
+	if r.takesOver {
+		return r.client.TakeOver(ctx, r.name, []byte(o.request), o.takeOver, r.act, o.takingOver(opts)...)
+	}
+	result, err := r.client.Once(ctx, r.name, []byte(o.request), r.act, opts...)
+	if _, open := errors.AsType[*client.InProgressError](err); open && r.fence == 0 && o.takeOverAfter > 0 {
+		r.takesOver = true
+		return r.client.Once(ctx, r.name, []byte(o.request), r.act, o.takingOver(opts)...)
+	}
+	return result, err
+}
+
+func (o *onceRunOptions) takingOver(opts []client.OnceOption) []client.OnceOption {
+	if o.takeOverAfter == 0 {
+		return opts
+	}
+	return append(slices.Clip(opts), client.TakeOverAfter(o.takeOverAfter))
 }
 
 // replay reports another caller's run, or why there was none.
@@ -147,7 +169,9 @@ func (o *onceRunOptions) replay(ctx context.Context, r *runner, result client.Re
 		if _, err := fmt.Sscanf(failed.Message, exitStatusFormat, &code); err != nil || code < 1 || code > 127 {
 			code = exitError
 		}
-		return exit(code, fmt.Errorf("run %d has failed for good: %s", failed.Fence, failed.Message))
+		return exit(code, fmt.Errorf("run %d has failed for good: %s", failed.Fence, printable(failed.Message)))
+	case errors.Is(err, client.ErrMismatch) && o.request == "":
+		return exit(exitNo, fmt.Errorf("%w; give the --request with which it was begun", err))
 	case errors.Is(err, client.ErrMismatch):
 		return exit(exitNo, err)
 	case unfinished || goneOutcome(err) != "":

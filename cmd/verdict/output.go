@@ -5,9 +5,13 @@ import (
 	"encoding/json"
 	"io"
 	"os"
+	"strconv"
+	"strings"
 	"time"
+	"unicode"
 	"unicode/utf8"
 
+	"al.essio.dev/pkg/shellescape"
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -22,6 +26,17 @@ func isTerminal(stream any) bool {
 	file, ok := stream.(*os.File)
 	return ok && term.IsTerminal(int(file.Fd()))
 }
+
+// printable is for text that another caller has stored. Its control characters could drive a terminal, or forge a line of a log.
+func printable(text string) string {
+	if strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsGraphic(r) }) {
+		return strconv.QuoteToGraphic(text)
+	}
+	return text
+}
+
+// keyFlag returns a key as it is to be pasted into a shell.
+func keyFlag(key string) string { return "--key " + shellescape.Quote(key) }
 
 // printAs prints the subject as one line of JSON, or else the text.
 func printAs(out io.Writer, asJSON bool, subject any, text string) error {

@@ -100,11 +100,11 @@ func (o *proposeOptions) propose(cmd *cobra.Command, slot string, value []byte) 
 	case goneOutcome(err) != "":
 		return exit(exitGone, errors.Join(err, answer{Slot: slot, Outcome: goneOutcome(err), Key: o.key}.print(out, o.json)))
 	case errors.Is(err, client.ErrConflict):
-		return fmt.Errorf("%w\nThis proposal may be the one that is kept. Then ask again with --key %s", err, o.key)
+		return fmt.Errorf("%w\nThis proposal may be the one that is kept. Then ask again with %s", err, keyFlag(o.key))
 	case !sent && (errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrDenied)):
 		return err
 	case err != nil:
-		err = fmt.Errorf("%w%s\nThe proposal may still win. Ask again with --key %s", err, o.hint(), o.key)
+		err = fmt.Errorf("%w%s\nThe proposal may still win. Ask again with %s", err, o.hint(), keyFlag(o.key))
 		printing := unlessStopped(running, func() error { return answer{Slot: slot, Outcome: "unknown", Key: o.key}.print(out, o.json) })
 		return exit(exitUnknown, errors.Join(err, printing))
 	case decision.Won:
@@ -112,7 +112,7 @@ func (o *proposeOptions) propose(cmd *cobra.Command, slot string, value []byte) 
 			return answer{Slot: slot, Outcome: "won", Key: o.key}.printDecided(out, o.json, decision.Value)
 		})
 		if err != nil {
-			return exit(exitUnknown, fmt.Errorf("the answer could not be printed: %w\nAsk again with --key %s", err, o.key))
+			return exit(exitUnknown, fmt.Errorf("the answer could not be printed: %w\nAsk again with %s", err, keyFlag(o.key)))
 		}
 		return nil
 	default:
