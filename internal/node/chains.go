@@ -14,7 +14,7 @@ func (n *Node) Chains() *chains.Keeper { return n.chains }
 
 func (n *Node) newChains() *chains.Keeper {
 	slots := func(ctx context.Context) chain.Slots { return chainSlots{n, ctx} }
-	return chains.New(chains.Config{Mesh: n.mesh, Map: n.Map, Slots: slots, Metrics: n.cfg.Metrics})
+	return chains.New(chains.Config{Mesh: n.mesh, Map: n.Map, Slots: slots, PhaseTakes: n.replicas.PhaseTakes, Metrics: n.cfg.Metrics})
 }
 
 // chainSlots is the node as a chain.Slots.

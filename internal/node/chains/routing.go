@@ -63,6 +63,14 @@ func (k *Keeper) isLate(id uint32) bool {
 	return id != k.cfg.Mesh.ID && k.cfg.Mesh.Links.Suspects(id, lateBy)
 }
 
+func (k *Keeper) brokeSince(id uint32, sent time.Time) bool {
+	return id != k.cfg.Mesh.ID && k.cfg.Mesh.Links.BrokeWithin(id, time.Since(sent))
+}
+
+// patience is for a sequencer that seems well. An append may wait for one round of several phases, and then needs its own. A second
+// sequencer would compete with the first for every batch, and on slow disks neither would be in time.
+func (k *Keeper) patience() time.Duration { return max(mesh.Patience, 12*k.cfg.PhaseTakes()) }
+
 func (k *Keeper) route(ctx context.Context, name string, a chain.Append, nodes []uint32) result {
 	size := int64(jobBytes + a.Size())
 	defer k.pendingBytes.Add(-size)
@@ -78,11 +86,11 @@ func (k *Keeper) route(ctx context.Context, name string, a chain.Append, nodes [
 	defer look.Stop()
 
 	var latest uint32
-	var due time.Time // for one more copy
+	var sent time.Time // the latest copy
 	for copies, open, failure := 0, 0, errLate; ; {
-		if len(nodes) > 0 && (open == 0 || time.Now().After(due) || k.isLate(latest)) {
+		if len(nodes) > 0 && (open == 0 || time.Since(sent) > k.patience() || k.isLate(latest) || k.brokeSince(latest, sent)) {
 			nodes = nodes[slices.IndexFunc(nodes, func(id uint32) bool { return !k.isLate(id) }):]
-			if latest, nodes, due = nodes[0], nodes[1:], time.Now().Add(mesh.Patience); latest == k.cfg.Mesh.ID {
+			if latest, nodes, sent = nodes[0], nodes[1:], time.Now(); latest == k.cfg.Mesh.ID {
 				k.enqueue(name, &job{a, ctx, results})
 			} else {
 				deadline, _ := ctx.Deadline()

@@ -62,6 +62,11 @@ func (p *phaseTimer) takes(now time.Duration) time.Duration {
 	return took
 }
 
+// PhaseTakes returns about how long a phase takes, with its round trip.
+func (rs *Replicas) PhaseTakes() time.Duration {
+	return rs.ballotCost() + rs.node.Links.LongestTimeout()/2
+}
+
 // ballotCost returns how long a new ballot would wait for a flush, here or at a majority. Besides its round trip, a
 // phase waits for two flushes at most.
 func (rs *Replicas) ballotCost() time.Duration {
