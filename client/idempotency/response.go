@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/core/once"
 )
@@ -27,6 +28,8 @@ func problem(status int, detail string) []byte {
 	}
 	return fmt.Appendf(nil, "%d\r\ncontent-type: application/problem+json\r\n%s\r\n"+`{"status":%[1]d,"detail":%[3]q}`, status, retry, detail)
 }
+
+var failed = problem(http.StatusInternalServerError, "The request with this Idempotency-Key failed, and may have been carried out. It is not run again.")
 
 func send(w http.ResponseWriter, stored []byte) {
 	head, body, _ := bytes.Cut(stored, []byte("\r\n\r\n"))
@@ -55,15 +58,37 @@ func record(next http.Handler, w http.ResponseWriter, r *http.Request, store fun
 	rec := &recorder{w: w, store: store, header: w.Header().Clone()}
 	defer func() {
 		if rec.store != nil {
-			store(problem(http.StatusInternalServerError, "The request with this Idempotency-Key failed, and may have been carried out. It is not run again."))
+			store(failed)
 		}
 	}()
 	next.ServeHTTP(rec, r)
-	if _, _ = rec.Write(nil); rec.store != nil { // an error is the caller's, who has hung up
-		_ = rec.release(append(rec.head, rec.body...))
+	switch _, _ = rec.Write(nil); { // which gives it a status
+	case rec.store == nil:
+	case rec.isCut():
+		rec.release(failed)
+	default:
+		rec.release(append(rec.head, rec.body...))
 	}
 	maps.Copy(w.Header(), rec.header) // trailers
 }
+
+// isCut reports whether the body lacks the length that the response states. A replay would pass it for whole.
+func (rec *recorder) isCut() bool {
+	stated, err := strconv.Atoi(rec.written.Get("Content-Length"))
+	return err == nil && stated != len(rec.body) && rec.status != http.StatusNoContent && rec.status != http.StatusNotModified
+}
+
+// These are for http.ResponseController. An Unwrap would also let a handler hijack the connection, and answer unseen.
+
+func (rec *recorder) SetReadDeadline(t time.Time) error {
+	return http.NewResponseController(rec.w).SetReadDeadline(t)
+}
+
+func (rec *recorder) SetWriteDeadline(t time.Time) error {
+	return http.NewResponseController(rec.w).SetWriteDeadline(t)
+}
+
+func (rec *recorder) EnableFullDuplex() error { return nil } // the body has been read
 
 func (rec *recorder) Header() http.Header { return rec.header }
 
@@ -84,13 +109,12 @@ func (rec *recorder) WriteHeader(status int) {
 
 func (rec *recorder) Write(p []byte) (int, error) {
 	if rec.WriteHeader(http.StatusOK); rec.store != nil && len(rec.head)+len(rec.body)+len(p) > once.MaxBody {
-		detail := fmt.Sprintf("The request with this Idempotency-Key was answered with status %d, but that response is too large to replay.", rec.status)
-		if err := rec.release(problem(http.StatusInternalServerError, detail)); err != nil {
-			return 0, err
-		}
+		detail := fmt.Sprintf("The request with this Idempotency-Key was answered with status %d, but that response is too large to replay. It may not have been carried out in full.", rec.status)
+		rec.release(problem(http.StatusInternalServerError, detail))
 	}
 	if rec.store == nil {
-		return rec.w.Write(p)
+		_, _ = rec.w.Write(p) // a caller that has hung up must not stop the handler halfway
+		return len(p), nil
 	}
 	rec.body = append(rec.body, p...)
 	return len(p), nil
@@ -99,16 +123,15 @@ func (rec *recorder) Write(p []byte) (int, error) {
 // Flush has no effect while the response is held back.
 func (rec *recorder) Flush() {
 	if rec.WriteHeader(http.StatusOK); rec.store == nil {
-		_ = http.NewResponseController(rec.w).Flush() // the next Write fails too
+		_ = http.NewResponseController(rec.w).Flush() // as in Write
 	}
 }
 
-func (rec *recorder) release(stored []byte) error {
+func (rec *recorder) release(stored []byte) {
 	rec.store(stored)
 	rec.store = nil
 	clear(rec.w.Header())
 	maps.Copy(rec.w.Header(), rec.written)
 	rec.w.WriteHeader(rec.status)
-	_, err := rec.w.Write(rec.body)
-	return err
+	_, _ = rec.w.Write(rec.body) // as in Write
 }

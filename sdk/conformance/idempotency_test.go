@@ -27,6 +27,7 @@ import (
 // Each framework has the same shop, whose customer is in the header Customer. A request for /HOW?order=ORDER tells the bank, which
 // answers with how often it has heard of that order. The shop gives that in X-Run and before the request's body, and sets two cookies.
 // HOW is the status, or else "stream" for the body three times, "crash" for an error, or "break" for one after a part of the response.
+// "cut" states a greater length than it has. "batch" streams 1 MB, and then tells the bank of ORDER-end. Each request passes the middleware twice.
 var frameworks = []string{"go", "express4", "express5", "flask", "django", "fastapi"}
 
 type shop struct {
@@ -54,7 +55,8 @@ func (c *cluster) startShop(t testing.TB, name string) *shop {
 	}))
 	t.Cleanup(bank.Close)
 	if name == "go" {
-		inner := idempotency.Middleware(c.direct, "keys/", func(r *http.Request) string { return r.Header.Get("Customer") })(goShop(bank.URL))
+		keyed := idempotency.Middleware(c.direct, "keys/", func(r *http.Request) string { return r.Header.Get("Customer") })
+		inner := keyed(keyed(goShop(bank.URL)))
 		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if w.Header()["Set-Cookie"] = r.Header["Session"]; r.Header.Get("Parse") != "" {
 				r.FormValue("token")
@@ -111,7 +113,13 @@ func goShop(bank string) http.HandlerFunc {
 		if given, err := strconv.Atoi(r.URL.Path[1:]); err == nil {
 			status, parts = given, 1
 		}
-		w.WriteHeader(status)
+		if r.URL.Path == "/cut" {
+			w.Header().Set("Content-Length", "1000")
+		}
+		if w.WriteHeader(status); r.URL.Path == "/batch" {
+			payBatch(w, bank+"?order="+r.FormValue("order")+"-end")
+			return
+		}
 		for range parts {
 			w.Write(append(run, request...))
 			if w.(http.Flusher).Flush(); r.URL.Path == "/break" {
@@ -380,7 +388,7 @@ func TestTheMiddlewareRunsNothingWithoutVerdictAndStillGivesAResponseThatItCanno
 	localtest.StartAll(t, c.Cluster)
 	for name, s := range shops {
 		s.awaitEnd("POST /201?order=new", name, "new", "").is(201, "1")
-		s.ask("POST /201?order=open", name, "open", "pay").is(409, "in progress")
+		s.awaitEnd("POST /201?order=open", name, "open", "pay").is(201, "1pay") // which the client has stored since
 	}
 }
 

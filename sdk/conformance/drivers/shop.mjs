@@ -1,31 +1,49 @@
 // A shop behind the middleware, in Express: see idempotency_test.go. In Express 4 the body's parser comes first, and in Express 5 second.
-import {once} from 'node:events';
+import {EventEmitter, once} from 'node:events';
 import {pipeline, Readable} from 'node:stream';
+import {setTimeout as sleep} from 'node:timers/promises';
 import {Client, idempotency} from 'verdict-client';
 
 const [name, port] = process.argv.slice(2);
 const {default: express} = await import(name);
 const app = express().disable('x-powered-by');
+const bank = async order => (await fetch(`${process.env.BANK}?order=${order}`)).text();
 let requests = 0;
 app.use((req, res, next) => {
   res.set('x-request', `${++requests}`);
   if (req.get('session')) res.append('set-cookie', req.get('session'));
+  if (req.query.timeout) bank(req.query.timeout).then(() => res.headersSent || res.status(503).send('timed out'));
+  if (req.query.compress) { // which has the listeners of drain listen to a stream of its own
+    const {on} = res;
+    const own = new EventEmitter();
+    res.on = (event, listener) => (event === 'drain' ? own.on(event, listener) : on.call(res, event, listener));
+    res.write = new Proxy(res.write, {apply: (...call) => (Reflect.apply(...call), true)});
+  }
   next();
 });
-const both = [idempotency(new Client(), 'keys/', req => req.get('customer')), express.raw({type: () => true, limit: '20mb'})];
-app.use(name === 'express4' ? both.reverse() : both);
+const keyed = idempotency(new Client(), 'keys/', req => req.get('customer'));
+const parse = express.raw({type: () => true, limit: '20mb'});
+const lookUp = (req, res, next) => (req.query.lookup ? Promise.all([bank(req.query.lookup), once(res, 'close')]).then(() => sleep(20)).then(next) : next());
+app.use('/late', keyed, lookUp, parse);
+app.use(name === 'express4' ? [parse, keyed, keyed] : [keyed, keyed, parse]);
 app.all('/:how', async (req, res, next) => {
   const {how} = req.params;
-  const run = await (await fetch(`${process.env.BANK}?order=${req.query.order}`)).text();
+  const run = await bank(req.query.order);
   if (req.query.outlast && !res.destroyed) await once(res, 'close');
   const body = Buffer.concat([Buffer.from(run), Buffer.isBuffer(req.body) ? req.body : Buffer.alloc(0)]);
+  if (res.headersSent) return;
   if (how === 'crash') return next(new Error('crash'));
   const headers = {'x-run': run, 'set-cookie': ['a=1', 'b=2'], 'content-type': 'application/octet-stream'};
   if (how === 'break') return res.writeHead(201, headers).write(body, () => next(new Error('break')));
   if (how === 'stream') return Readable.from([body, body, body]).pipe(res.writeHead(201, headers));
+  if (how === 'cut') return res.writeHead(201, {...headers, 'content-length': 1000}).end(body);
+  if (how === 'batch') {
+    for (let i = 0; i < 100; i++) await sleep(2, res.write(Buffer.alloc(10_000)));
+    return bank(`${req.query.order}-end`).then(() => res.end());
+  }
   if (how === 'cookie') return res.append('set-cookie', 'a=1').end();
   if (how === 'file') return res.sendFile(process.argv[1], {dotfiles: 'allow'});
   if (how === 'pipeline') return pipeline(Readable.from([body]), res, () => {});
-  res.status(Number(how)).set(headers).send(body);
+  res.status(Number(how) || 201).set(headers).send(body);
 });
 app.listen(Number(port), '127.0.0.1');

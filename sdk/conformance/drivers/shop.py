@@ -1,6 +1,7 @@
 """A shop behind the middleware, in Flask, Django and FastAPI: see idempotency_test.go. Each function makes one application."""
 import asyncio
 import os
+import time
 from collections.abc import Iterator
 from typing import Any
 from urllib.request import urlopen
@@ -25,7 +26,17 @@ def pay(how: str, order: str, request: bytes) -> tuple[int, dict[str, str], Any]
             raise RuntimeError(how)
         yield from [run + request] * 2
 
+    def batch() -> Iterator[bytes]:
+        for _ in range(100):
+            time.sleep(0.002)
+            yield bytes(10_000)
+        urlopen(f"{os.environ['BANK']}?order={order}-end").close()
+
     headers = {"x-run": run.decode(), "content-type": OCTETS}
+    if how == "batch":
+        return 201, headers, batch()
+    if how == "cut":
+        headers |= {"content-length": "1000"}
     return (int(how), headers, b"" if how == "204" else run + request) if how.isdigit() else (201, headers, stream())
 
 
@@ -36,7 +47,10 @@ def with_cookies(response: Any) -> Any:
 
 
 def wrap(app: Any) -> WSGIMiddleware:
-    return WSGIMiddleware(app, verdict.Client(), "keys/", lambda environ: environ.get("HTTP_CUSTOMER"))
+    client = verdict.Client()
+    for _ in range(2):
+        app = WSGIMiddleware(app, client, "keys/", lambda environ: environ.get("HTTP_CUSTOMER"))
+    return app
 
 
 def flask() -> object:
@@ -80,5 +94,9 @@ def fastapi() -> object:
 
     app = FastAPI()
     app.add_api_route("/{how}", view, methods=METHODS)
-    app.add_middleware(ASGIMiddleware, client=verdict.AsyncClient(), prefix="keys/", customer=customer)
-    return app
+    client, outer = verdict.AsyncClient(), FastAPI()
+    for _ in range(2):
+        app.add_middleware(ASGIMiddleware, client=client, prefix="keys/", customer=customer)
+    outer.mount("/accounts/{account}", app)
+    outer.mount("", app)
+    return outer

@@ -1,4 +1,5 @@
 // Express middleware that runs a handler at most once for each Idempotency-Key. docs/once.md has the rules.
+import {AsyncLocalStorage} from 'node:async_hooks';
 import {createHash} from 'node:crypto';
 import type {IncomingMessage, OutgoingHttpHeaders, ServerResponse} from 'node:http';
 import {unescape} from 'node:querystring';
@@ -9,7 +10,13 @@ import {MAX_BODY} from './once.js';
 
 const MAX_REQUEST = 16 << 20;
 const KEY = /^("?)([!#-+\--~]{1,255})\1$/; // it has no comma, since repeated headers are joined with one
+const BOUNDARY = /^multipart\/.*;\s*boundary="?([^";]+)/i;
 const UNSTORED = ['connection', 'content-length', 'date', 'keep-alive', 'trailer', 'transfer-encoding'];
+
+/** The name for which a request is being served. It would meet its own claim if it passed the middleware again. */
+const serving = new WeakMap<IncomingMessage, string>();
+/** The response whose handler is running, as far as Node can follow that. */
+const handling = new AsyncLocalStorage<ServerResponse>();
 
 type Request = IncomingMessage & {originalUrl?: string; body?: unknown};
 type Customer = string | null | undefined;
@@ -30,21 +37,24 @@ export function idempotency<R extends Request>(
     const who = (await customer(req)) ?? '';
     if (typeof who !== 'string') throw new TypeError(`name the customer by a string, not by this ${typeof who}`); // all objects print alike
     if (!who) return send(res, problem(403, 'A request with an Idempotency-Key must be authenticated.'));
-    const hasNoBody = (): boolean => !req.readableEnded && !req.socket.readable; // after a hang-up, a parser would find none
-    if (hasNoBody()) return;
+    const name = `${prefix}${hash(who)}/${hash(key)}`;
+    if (serving.get(req) === name) return next();
+    serving.set(req, name);
+    // After a hang-up, a parser would find no body. And an outer timeout may have answered.
+    const isTooLate = (): boolean => (!req.readableEnded && !req.socket.readable) || res.headersSent;
+    if (isTooLate()) return;
     const body = await bodyOf(req);
     if (!body || body.length > MAX_REQUEST) return send(res, problem(413, 'The body is too large for a request with an Idempotency-Key.'));
-    const [path, ...query] = (req.originalUrl ?? req.url!).split('?');
-    const request = Buffer.concat([Buffer.from(`${req.method}\n${unescape(path!)}\n${query.join('?')}\n`), body]);
-    const name = `${prefix}${hash(who)}/${hash(key)}`;
     let release: (() => void) | undefined;
+    const claim = ([request, ...others]: Buffer[]): Promise<{value: Buffer}> => client.once(name, request!, () => new Promise(store => {
+      if (isTooLate()) throw new NothingHappenedError('the caller has hung up, or has been answered');
+      keepBody(req);
+      release = holdBack(req, res, store);
+      handling.run(res, next);
+    }), {wait: false}).catch(error => (error instanceof MismatchError && others.length ? claim(others) : Promise.reject(error)));
     try {
-      const {value} = await client.once(name, request, () => new Promise(store => {
-        if (hasNoBody()) throw new NothingHappenedError('the caller has hung up');
-        release = holdBack(res, store);
-        next();
-      }), {wait: false});
-      if (!release) send(res.setHeader('idempotent-replayed', 'true'), value);
+      const {value} = await claim(formsOf(req, body));
+      if (!release && !res.headersSent) send(res.setHeader('idempotent-replayed', 'true'), value);
     } catch (error) {
       if (release) console.error(`the response of ${name} may not be stored, so its retries may get 409: ${error}`);
       else if (!(error instanceof ReleasedError)) send(res, refusal(name, error));
@@ -98,6 +108,27 @@ async function bodyOf(req: Request): Promise<Buffer | undefined> {
   return size > MAX_REQUEST ? undefined : body;
 }
 
+/**
+ * Returns the forms by which a request may be known. They must never change. An upload gets a new boundary each time that it is built,
+ * so it is known by its parts. Release 0.4.0 knew it by its bytes.
+ */
+function formsOf(req: Request, body: Buffer): Buffer[] {
+  const [path, ...query] = (req.originalUrl ?? req.url!).split('?');
+  const line = Buffer.from(`${req.method}\n${unescape(path!)}\n${query.join('?')}\n`);
+  const boundary = body.length ? BOUNDARY.exec(req.headers['content-type'] ?? '')?.[1] : undefined;
+  const parts = boundary ? [body.toString('latin1').split(`--${boundary}`).map(part => `${part.length}\n${part}`).join('')] : [];
+  return [...parts.map(text => Buffer.from(text, 'latin1')), body].map(form => Buffer.concat([line, form]));
+}
+
+/** Hides a hang-up from the request until its body has been read. Node would destroy the body, and a parser skips a request whose socket has ended. */
+function keepBody(req: IncomingMessage): void {
+  if (req.readableEnded) return;
+  const {socket, destroy} = req;
+  req.destroy = error => (socket.destroyed && !req.readableEnded ? req : destroy.call(req, error));
+  Object.defineProperty(socket, 'readable', {configurable: true, get: () => true, set: () => {}});
+  req.once('end', () => Reflect.deleteProperty(socket, 'readable'));
+}
+
 /** A response is stored as this and its body. That must never change. */
 function head(status: number, headers: OutgoingHttpHeaders): Buffer {
   const lines = Object.entries(headers).flatMap(([name, values]) => (UNSTORED.includes(name) ? [] : [values].flat().map(value => `${name}: ${value}`)));
@@ -118,6 +149,7 @@ function setHeaders(res: ServerResponse, headers: [string, string][]): void {
 }
 
 function send(res: ServerResponse, stored: Buffer): void {
+  if (res.headersSent) return; // by an outer timeout
   const end = stored.indexOf('\r\n\r\n');
   const [status, ...lines] = stored.toString('latin1', 0, end).split('\r\n');
   const outer = cookiesIn(res.getHeaders()).map(cookie => `set-cookie: ${cookie}`);
@@ -127,16 +159,17 @@ function send(res: ServerResponse, stored: Buffer): void {
 }
 
 /** Keeps a response from its caller until the returned function is called. It gives what to store once the response has ended, or has outgrown a record. */
-function holdBack(res: ServerResponse, store: (stored: Buffer) => void): () => void {
-  const {writeHead, flushHeaders, write, end} = res;
+function holdBack(req: IncomingMessage, res: ServerResponse, store: (stored: Buffer) => void): () => void {
+  const {writeHead, flushHeaders, write, end, on} = res;
   const outer = structuredClone({...res.getHeaders()}); // outer middleware has set these, and will set them again
   const parts: Buffer[] = []; // the head, and then the body
-  let [size, isHeld, hasEnded] = [0, true, false];
+  const awaitingDrain: (() => void)[] = [];
+  let [size, isHeld, hasEnded, stated] = [0, true, false, NaN];
   const fail = (): void => store(problem(500, 'The request with this Idempotency-Key failed, and may have been carried out. It is not run again.'));
   const add = (part: Buffer): void => {
     parts.push(part);
     if ((size += part.length) > MAX_BODY) {
-      store(problem(500, `The request with this Idempotency-Key was answered with status ${res.statusCode}, but that response is too large to replay.`));
+      store(problem(500, `The request with this Idempotency-Key was answered with status ${res.statusCode}, but that response is too large to replay. It may not have been carried out in full.`));
     }
   };
   const take = ([chunk, encoding]: any[]): void => {
@@ -151,6 +184,9 @@ function holdBack(res: ServerResponse, store: (stored: Buffer) => void): () => v
     setHeaders(res, flat.flatMap((name, i) => (i % 2 ? [] : [[name, flat[i + 1]] as [string, string]])));
     const own = Object.fromEntries(Object.entries(res.getHeaders()).filter(([name, value]) => `${value}` !== `${outer[name]}`));
     own['set-cookie'] = cookiesIn(own).filter(cookie => !cookiesIn(outer).includes(cookie));
+    // Outer middleware has the same response object. If its timeout answers, nobody knows what the handler does, which can no longer say.
+    if (handling.getStore() !== res && (status >= 500 || status === 408)) fail();
+    if (status !== 204 && status !== 304) stated = Number(res.getHeader('content-length'));
     Reflect.apply(writeHead, res, [status, ...rest.filter(each => typeof each === 'string')]);
     add(head(res.statusCode, own));
     return res;
@@ -170,17 +206,32 @@ function holdBack(res: ServerResponse, store: (stored: Buffer) => void): () => v
     take(args);
     if (typeof args.at(-1) === 'function') res.once('finish', args.at(-1));
     hasEnded = true;
-    store(Buffer.concat(parts));
+    if (!Number.isNaN(stated) && stated !== size - (parts[0]?.length ?? 0)) fail(); // a replay would pass a cut body for whole
+    else store(Buffer.concat(parts));
     return res;
   };
   // Express destroys the connection of a handler that fails in the middle of its response. After a hang-up, a handler that has sent nothing may still answer.
-  res.once('close', () => res.headersSent && fail());
+  const {socket} = req;
+  const afterHangUp = (): void => {
+    if (res.headersSent) fail();
+    else socket.destroy = new Proxy(socket.destroy, {apply: (...call) => (res.headersSent && fail(), Reflect.apply(...call))});
+  };
+  if (socket.destroyed) afterHangUp();
+  else res.once('close', afterHangUp);
   res.on('pipe', source => source.once('close', () => res.destroyed && !source.readableEnded && fail())); // as sendFile and pipeline give up
   res.destroy = new Proxy(res.destroy, {apply: (...call) => (fail(), Reflect.apply(...call))});
+  res.on = (event: string, listener: (...args: any[]) => void) => {
+    if (event === 'drain' && isHeld) awaitingDrain.push(listener);
+    return Reflect.apply(on, res, [event, listener]);
+  };
   return () => {
     isHeld = false;
     const body = Buffer.concat(parts.splice(0).slice(1));
     if (hasEnded) Reflect.apply(end, res, [body]);
-    else if (Reflect.apply(write, res, [body])) res.emit('drain');
+    else if (Reflect.apply(write, res, [body])) {
+      const elsewhere = awaitingDrain.filter(listener => !res.rawListeners('drain').includes(listener)); // compression has them listen to its own stream
+      res.emit('drain');
+      for (const listener of elsewhere) listener.call(res);
+    }
   };
 }
