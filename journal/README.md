@@ -183,6 +183,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [Where a withdrawal of `once` is stored](withdrawals.md) | In a slot of its own, and a claim that wins in spite of it is void | Beside another's run a withdrawal has nothing to do. |
 | [One rule for silence](silence.md) | Keepers report lengths of time and watch what they are asked about, and a term's end is stored | A model may date a beat from its request. |
 | [Leaders](leaders.md) | An election is a chain, and a campaign beats before it appends, so a holder is told before a rival wins | One heartbeat for each client will do, as it does for `once`. |
+| [Owning a command](owning-a-command.md) | `once run` and `leader run` keep their command under a process that adopts its orphans, and a witness shows whom a signal was for | A process group holds all that a command starts. |
 | [Claims](claims.md) | Intents on all names at once point to one fate, an attempt that yields goes on with the next, and each name gets its own holder | A short wait for a rival will do. |
 | [Chains](chains.md) | A batch is proposed only once the keys before it have records, so a retry costs two reads: 7,700 appends a second from forty callers | A scenario that has a gap makes the search meet it. |
 | [Doing something once](doing-something-once.md) | A run's result and its takeover compete for one slot, so a superseded owner can record nothing | none recorded |

@@ -496,3 +496,11 @@ Found in release 0.2.0:
 - [Recipes showed their secrets in the slow log, and stored bytes uncounted](recipes-escaped-the-log-and-the-metric.md)
 - [HAProxy's guards knew only `PUT`](haproxy-guarded-only-puts.md)
 - [A seal beside a rule made a kept chain unreadable](a-seal-beside-a-rule-hid-a-chain.md)
+- [The runners left processes behind](runners-left-processes-behind.md)
+- [A job that was stopped with its runner failed for good](a-stopped-job-failed-for-good.md)
+- [`once run` cut its output, and was tied to its reader](once-run-was-tied-to-its-reader.md)
+- [A command that never started stayed in progress](a-command-that-never-started-stayed-in-progress.md)
+- [An example paid twice, and other commands misled a script](commands-were-unsafe-to-copy.md)
+- [The middleware replayed what its handler had not answered](middleware-replayed-what-was-not-answered.md)
+- [A key changed how a handler ran](a-key-changed-how-a-handler-ran.md)
+- [Appends competed with their own hedges on slow disks](appends-competed-with-their-hedges.md)

@@ -1,0 +1,31 @@
+# Owning a command
+
+## The problem
+
+`once run` and `leader run` each had their own way to stop a command, and [each left processes behind](bugs/runners-left-processes-behind.md) that paid or wrote.
+
+| option | |
+|---|---|
+| A process group, and a guard that kills it | What `leader run` had. `timeout`, `setsid` and `su` leave the group. |
+| A cgroup | An ordinary user has none to give. |
+| A namespace of process ids | It needs a namespace of users, which changes what the command may do, and many hosts forbid it. |
+| The runner adopts orphans | It finds them all, but only while it lives. |
+| A keeper between the two adopts them, and the runner does if that dies | Chosen: `internal/process/job`. |
+
+The keeper is the same binary under another name. It leaves the runner's process group once the command has started, so that a kill of that group spares it.
+If both are killed at once, only the command itself is sure to end. Nothing ends a process that has become another user, as under `sudo`.
+
+A command of `once run` that succeeds may still leave processes, as the manual of 0.4.0 allowed. To end them could stop a payment that has been recorded as made.
+
+## Whose signal was it?
+
+A terminal, or a supervisor, signals the command as well as the runner. The runner must then not pass the signal on, and must not record the command's failure as final. Go does not give a signal's sender.
+
+| option | |
+|---|---|
+| Give the command its own group, and pass on everything | It loses the terminal, and a supervisor that signals a whole service still doubles it. |
+| Wait 200 ms for the runner's copy | The rough patch. It mends the record, by a timer, and not the doubling. |
+| The keeper is the witness | `kill $(pidof verdict)` would reach both, and the command would never be told. |
+| A shell in the command's group is the witness | Chosen. It has no handlers, so once the signal is pending it cannot answer a question. |
+
+In an image without `/bin/sh` every signal is passed on, and the record rests on the wait.
