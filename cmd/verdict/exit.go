@@ -71,11 +71,12 @@ func withExitCode(err error) error {
 var zeroIsAnAnswer = []string{"propose", "append", "head", "trim", "run", "read", "list", "watch", "claim", "holder", "show", "check", "verify", "replay"}
 
 // refuseHelpAsAnswer returns an error if a command has shown its help in place of running, as it does when a script passes it a
-// value of -h. Only "verdict COMMAND --help", with nothing else, still exits 0, and so does -h for a command that is not on that list.
+// value of -h. Only "verdict COMMAND --help", with nothing else, still exits 0, and so does a command that is not on that list, with -h alone or if it takes no arguments.
 func refuseHelpAsAnswer(cmd *cobra.Command, args []string) error {
 	helped, _ := cmd.Flags().GetBool("help") // false if there is no such flag
 	isAlone := func(flag string) bool { return slices.Equal(args, append(strings.Fields(cmd.CommandPath())[1:], flag)) }
-	if !helped || cmd.Name() == "help" || isAlone("--help") || isAlone("-h") && !slices.Contains(zeroIsAnAnswer, cmd.Name()) {
+	takesNone := cmd.ValidateArgs(nil) == nil && cmd.ValidateArgs([]string{"one"}) != nil
+	if !helped || cmd.Name() == "help" || isAlone("--help") || (isAlone("-h") || takesNone) && !slices.Contains(zeroIsAnAnswer, cmd.Name()) {
 		return nil
 	}
 	return usagef("only the help was shown; put -- before arguments that may start with -")

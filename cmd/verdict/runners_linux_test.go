@@ -147,8 +147,8 @@ func TestRunners(t *testing.T) {
 	})
 	run("a runner whose reader stalls can be stopped", func(t *testing.T) {
 		s := start(t, "echo begun >&2; exec yes", "once", "run", "stalled").hear("begun")
-		ended := make(chan error, 1)
-		go func() { ended <- s.Wait() }()
+		ended := make(chan struct{})
+		go func() { _ = s.Wait(); close(ended) }()
 		for giveUp := time.After(patience); ; {
 			select {
 			case <-ended:

@@ -504,3 +504,4 @@ Found in release 0.2.0:
 - [The middleware replayed what its handler had not answered](middleware-replayed-what-was-not-answered.md)
 - [A key changed how a handler ran](a-key-changed-how-a-handler-ran.md)
 - [Appends competed with their own hedges on slow disks](appends-competed-with-their-hedges.md)
+- [Stray parts of an export lost a later run's output](stray-parts-lost-an-output.md)

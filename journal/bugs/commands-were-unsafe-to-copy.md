@@ -6,6 +6,6 @@
 
 **Cause.** The example used the payout's id as its key. The list of commands whose help must not pass for an answer was older than `claim`.
 
-**Fix.** The example draws its key, and a dash is refused. Help exits 0 for any command only if it is all that was asked. Keys and stored messages are quoted.
+**Fix.** The example draws its key, and a dash is refused. Help exits 0 for a command with arguments only if it is all that was asked. Keys and stored messages are quoted.
 
-**Test.** The scripts `claim-example` and `exit-zero`, and `TestAStoredMessageCannotDriveATerminal`. **Cost.** `verdict serve --node a --help` shows the help, and exits 2.
+**Test.** The scripts `claim-example` and `exit-zero`, and `TestAStoredMessageCannotDriveATerminal`. **Cost.** `verdict seal payment/ --help` shows the help, and exits 2.

@@ -69,7 +69,7 @@ func (k *Keeper) brokeSince(id uint32, sent time.Time) bool {
 
 // patience is for a sequencer that seems well. An append may wait for one round of several phases, and then needs its own. A second
 // sequencer would compete with the first for every batch, and on slow disks neither would be in time.
-func (k *Keeper) patience() time.Duration { return max(mesh.Patience, 12*k.cfg.PhaseTakes()) }
+func (k *Keeper) patience() time.Duration { return max(mesh.Patience, 16*k.cfg.PhaseTakes()) }
 
 func (k *Keeper) route(ctx context.Context, name string, a chain.Append, nodes []uint32) result {
 	size := int64(jobBytes + a.Size())
