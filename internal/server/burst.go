@@ -150,7 +150,8 @@ func (c *gateCall) resume() {
 		result = c.work()
 	case waits:
 		if c.checkAgain(); c.problem == nil && l.ctx.Err() == nil {
-			result = g.awaitDecision(l.ctx, l.conn, *c.req, func() bool { return g.checkNow(c.who.from, reading, c.req.Slot) == nil })
+			from, slot := c.who.from, c.req.Slot // a last check may come after the answer, when the call is another's
+			result = g.awaitDecision(l.ctx, l.conn, *c.req, func() bool { return g.checkNow(from, reading, slot) == nil })
 		}
 		l.memory.EndWait(l.reserved)
 	default:

@@ -134,5 +134,6 @@ func (g *gate) wait(ctx context.Context, req node.Request, reserved int) node.Re
 		req.Wait = max(req.Wait, x.tenant.ReserveLook(x.id, left))
 	}
 	w.req.Arrived = time.Time{}
-	return g.awaitDecision(ctx, x.conn, req, func() bool { return g.checkDeclared(new(g.recognize(x.from)), &w.declared) == nil })
+	from := x.from
+	return g.awaitDecision(ctx, x.conn, req, func() bool { return g.checkDeclared(new(g.recognize(from)), &w.declared) == nil })
 }
