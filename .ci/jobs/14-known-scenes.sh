@@ -15,7 +15,8 @@ play() {
 	late) kind='EXPECTED FAILURE' ;;
 	pass) kind='NOT SHOWN THIS TIME' ;;
 	WRONG) echo "$line" && return 1 ;;
-	*) kind=INCONCLUSIVE ;;
+	unsure) kind=INCONCLUSIVE ;;
+	*) kind='NOT RUN' ;;
 	esac
 	echo "$kind: ${line:-$1 was not played}" | tr -s ' ' | tee -a "${VERDICT_CI_NOTES:-/dev/null}"
 }

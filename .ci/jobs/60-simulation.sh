@@ -7,6 +7,8 @@ export GOGC=400 # for the compiler, which builds the simulator again for each bu
 out=$(mktemp -d)
 go build -o "$out/simulate" ./cmd/simulate
 "$out/simulate" --seeds 3000 --dir "$out"
+# Stamps expose most rollbacks at once, so the defences behind them need seeds without.
+"$out/simulate" --seeds 200 --dir "$out" --mixed-stamps
 "$out/simulate" --seeds 32 --dir "$out" --overload
 # This diff is no bug: it gives every seed a cut during a partial partition.
 "$out/simulate" --seeds 400 --dir "$out" --plant internal/lab/sim/testdata/draws/one-way-cuts.diff
@@ -18,7 +20,7 @@ export lucky=${XDG_CACHE_HOME:-$HOME/.cache}/verdict-ci/seeds
 mkdir -p "$lucky"
 find_bug() {
 	local status=0 said name=${2##*/} plant
-	plant=("$1/simulate" --plant "$2" --no-shrink --dir "$1/$name")
+	plant=("$1/simulate" --plant "$2" --mixed-stamps --no-shrink --dir "$1/$name")
 	[[ ! -s $lucky/$name ]] || said=$("${plant[@]}" --seed "$(<"$lucky/$name")" 2>&1) || status=$?
 	((status == 3)) || said=$("${plant[@]}" --seeds 20000 2>&1) || status=$?
 	if ((status != 3)); then

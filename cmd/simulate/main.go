@@ -48,9 +48,12 @@ var (
 	// --overload gains nothing. It is off since such a seed takes thirty times as long as another. Give it after a change
 	// to flow control (journal/an-overload-ends-with-its-cause.md).
 	overload = pflag.Bool("overload", false, "overload slow nodes in every seed, not one in a hundred, and require that they recover")
-	trace    = pflag.String("trace", "", "add the replicas' messages about `SLOT` to the log")
-	noShrink = pflag.Bool("no-shrink", false, "do not shrink a run that fails")
-	outDir   = pflag.String("dir", "", "write the log and the timeline to `DIR`, even of a run that passes (default: a temporary one)")
+	// --mixed-stamps reaches the defences against a rollback that stamps would expose first, which some planted bugs need. It is
+	// off since a server always has stamps. Give it after a change to those defences (journal/eased-tests.md).
+	mixedStamps = pflag.Bool("mixed-stamps", false, "run half of the seeds without stamps, so that more rollbacks go unnoticed")
+	trace       = pflag.String("trace", "", "add the replicas' messages about `SLOT` to the log")
+	noShrink    = pflag.Bool("no-shrink", false, "do not shrink a run that fails")
+	outDir      = pflag.String("dir", "", "write the log and the timeline to `DIR`, even of a run that passes (default: a temporary one)")
 )
 
 func main() {
@@ -89,7 +92,7 @@ func run(ctx context.Context) (kept bool, err error) {
 	if slow.Stop(); err != nil {
 		return false, err
 	}
-	s := sim.Simulator{Program: program}
+	s := sim.Simulator{Program: program, MixedStamps: *mixedStamps}
 	if *overload {
 		s.OverloadEvery = 1
 	} else if *bugFile == "" {
@@ -98,7 +101,7 @@ func run(ctx context.Context) (kept bool, err error) {
 	if *seeds > 0 {
 		return search(ctx, s)
 	}
-	return show(ctx, s, hook.Order{Seed: *seed, Without: *without, Overload: *overload})
+	return show(ctx, s, hook.Order{Seed: *seed, Without: *without, Overload: *overload, MixedStamps: *mixedStamps})
 }
 
 // show runs one seed, and explains it.
@@ -117,7 +120,7 @@ func show(ctx context.Context, s sim.Simulator, order hook.Order) (kept bool, er
 		if shown, err = s.Shrink(ctx, whole); err != nil {
 			return false, err
 		}
-		if shown, err = s.Run(ctx, hook.Order{Seed: order.Seed, Overload: order.Overload, Without: shown.Without, Verbose: true, Trace: *trace}); err != nil {
+		if shown, err = s.Run(ctx, hook.Order{Seed: order.Seed, Overload: order.Overload, MixedStamps: order.MixedStamps, Without: shown.Without, Verbose: true, Trace: *trace}); err != nil {
 			return false, err
 		}
 	}
@@ -145,6 +148,9 @@ func command(order hook.Order) string {
 	text := fmt.Sprint("go run ./cmd/simulate --seed ", order.Seed)
 	if *bugFile != "" {
 		text += " --plant " + *bugFile
+	}
+	if order.MixedStamps {
+		text += " --mixed-stamps"
 	}
 	if order.Overload {
 		text += " --overload"

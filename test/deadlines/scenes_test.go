@@ -49,7 +49,7 @@ func TestMain(m *testing.M) {
 // takeCores waits for a set of cores, which is the test's until it ends.
 func takeCores(t *testing.T) string {
 	if cap(idleCores) == 0 {
-		known.Inconclusive(t, fmt.Sprintf("it needs %d cores", coresForEachTest))
+		known.NotRun(t, fmt.Sprintf("it needs %d cores", coresForEachTest))
 	}
 	localtest.Binary(t) // no test starts while the compiler runs
 	t.Parallel()
@@ -70,11 +70,17 @@ func play(t *testing.T, report any, args ...string) (exit int) {
 	return cmd.ProcessState.ExitCode()
 }
 
-// scene plays a workload with TLS and a core for each node. Only deadlines may be missed, by at most so many requests in a hundred.
+// deadlines are those of single requests, whose share a ceiling can bound.
+var deadlines = []history.Promise{history.Progress, history.ImpairedProgress, history.Prompt, history.ProxyPrompt}
+
+// scene plays a workload with TLS and a core for each node. Only those deadlines may be missed, by at most so many requests in a hundred.
 func scene(t *testing.T, percent int, args ...string) {
 	var report chaos.Report
 	play(t, &report, slices.Concat([]string{"chaos", "--tls", "--pin", "--out", t.TempDir()}, args)...)
-	if report.Decisions == 0 || slices.ContainsFunc(report.Findings.Broken(), func(p history.Promise) bool { return !p.AboutTime() }) {
+	inexcusable := func(p history.Promise) bool { // a node that does not catch up is no symptom of these issues, but can be of a stall
+		return !slices.Contains(deadlines, p) && (!p.AboutTime() || report.HeldUpSeconds == 0)
+	}
+	if report.Decisions == 0 || report.CutShort != "" || slices.ContainsFunc(report.Findings.Broken(), inexcusable) {
 		t.Fatal(&report)
 	}
 	var missed []string
@@ -83,7 +89,7 @@ func scene(t *testing.T, percent int, args ...string) {
 		missed = append(missed, fmt.Sprintf("%d of %d (and %d in doubt) broke %q", f.Broken-f.InDoubt, f.Tested, f.InDoubt, p))
 	}
 	var worst int
-	for _, p := range []history.Promise{history.Progress, history.ImpairedProgress, history.Prompt, history.ProxyPrompt} {
+	for _, p := range deadlines {
 		if f := report.Findings[p]; f != nil && f.Tested >= 1000 { // a share of fewer says nothing
 			worst = max(worst, 100*(f.Broken-f.InDoubt)/f.Tested)
 		}
@@ -144,7 +150,7 @@ func largeOverload(t *testing.T, callers ...string) {
 	// Its gigabytes go to memory, since on a disk they would slow every test beside it.
 	var room unix.Statfs_t
 	if err := unix.Statfs("/dev/shm", &room); err != nil || room.Bavail*uint64(room.Bsize) < 16<<30 {
-		known.Inconclusive(t, "it needs 16 GiB in /dev/shm")
+		known.NotRun(t, "it needs 16 GiB in /dev/shm")
 	}
 	data, err := os.MkdirTemp("/dev/shm", "large-overload")
 	if err != nil {

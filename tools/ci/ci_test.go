@@ -127,10 +127,10 @@ func TestAFailureFailsTheRunAndStopsNoOtherJob(t *testing.T) {
 		"c": "#: lane computing\necho 'INCONCLUSIVE: stalled' >>$VERDICT_CI_NOTES",
 	})
 	outcomes, ok, output := play(t.Context(), t, run{})
-	if ok || !slices.Equal(outcomes, []outcome{failed, passed, inconclusive}) {
+	if ok || !slices.Equal(outcomes, []outcome{failed, passed, excused}) {
 		t.Error(output)
 	}
-	for _, want := range []string{"--- FAIL: TestIt", "deadlines:\nb: 1 s", "jobs: 1 passed, 1 failed, 1 skipped"} {
+	for _, want := range []string{"--- FAIL: TestIt", "deadlines:\nb: 1 s", "1 of the jobs that passed had a deadline excused", "jobs: 2 passed, 1 failed, 0 skipped"} {
 		if !strings.Contains(output, want) {
 			t.Errorf("want %q in:\n%s", want, output)
 		}
@@ -146,11 +146,16 @@ func TestJobsFailWhenTheTimeIsUp(t *testing.T) {
 	}
 }
 
-func TestOnlyASmallMachineMaySkipAJob(t *testing.T) {
-	repository(t, map[string]string{"a": "#: lane computing\n#: least 64"})
-	for size, want := range map[int]outcome{2: skipped, largeMachine: failed} {
-		if outcomes, ok, output := play(t.Context(), t, run{cores: make(coreSet, size)}); outcomes[0] != want || ok != (want == skipped) {
-			t.Errorf("on %d cores:\n%s", size, output)
+func TestWhatDidNotRunFailsTheRunAndAStallDoesNot(t *testing.T) {
+	for script, want := range map[string]outcome{
+		"#: least 64": skipped,
+		"echo 'NOT RUN: TestIt' >>$VERDICT_CI_NOTES":                        skipped,
+		"printf 'INCONCLUSIVE: a\\nNOT RUN: TestIt\\n' >>$VERDICT_CI_NOTES": skipped,
+		"echo 'INCONCLUSIVE: stalled' >>$VERDICT_CI_NOTES":                  excused,
+	} {
+		repository(t, map[string]string{"a": "#: lane computing\n" + script})
+		if outcomes, ok, output := play(t.Context(), t, run{}); outcomes[0] != want || ok != (want == excused) {
+			t.Errorf("%s:\n%s", script, output)
 		}
 	}
 }

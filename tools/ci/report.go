@@ -13,11 +13,13 @@ import (
 type outcome string
 
 const (
-	passed       outcome = "passed"
-	reused       outcome = "reused"
-	inconclusive outcome = "inconclusive"
-	skipped      outcome = "skipped"
-	failed       outcome = "FAILED"
+	passed outcome = "passed"
+	reused outcome = "reused"
+	// excused has judged every answer, but this machine stalled, so some of its deadlines say nothing.
+	excused outcome = "excused"
+	// skipped did not run, and fails the run as failed does.
+	skipped outcome = "NOT RUN"
+	failed  outcome = "FAILED"
 )
 
 type result struct {
@@ -41,8 +43,13 @@ func (r *run) judge(t *task) result {
 	notes, err := os.ReadFile(r.notesOf(t.job))
 	res.notes = slices.Collect(strings.Lines(string(notes)))
 	err = cmp.Or(t.err, err)
-	if slices.ContainsFunc(res.notes, func(note string) bool { return strings.HasPrefix(note, "INCONCLUSIVE") }) {
-		res.outcome = inconclusive
+	noted := func(kind string) bool {
+		return slices.ContainsFunc(res.notes, func(note string) bool { return strings.HasPrefix(note, kind) })
+	}
+	if noted("NOT RUN") {
+		res.outcome, res.why = skipped, "some of its tests did not run: see the notes"
+	} else if noted("INCONCLUSIVE") {
+		res.outcome, res.why = excused, "this machine stalled, which excuses a deadline; every answer was judged"
 	} else if err == nil && t.isProof() {
 		err = r.record(t.job)
 	}
@@ -110,6 +117,9 @@ func (r *run) summarize() bool {
 		}
 	}
 	r.say("in all, and %.0f s of processor. The logs are in %s", processor.Seconds(), r.logs)
-	fmt.Fprintf(r.out, "jobs: %d passed, %d failed, %d skipped\n", counts[passed]+counts[reused], counts[failed], counts[skipped]+counts[inconclusive])
-	return len(r.results) > 0 && counts[failed] == 0
+	if counts[excused] > 0 {
+		fmt.Fprintf(r.out, "This machine stalled, so %d of the jobs that passed had a deadline excused.\n", counts[excused])
+	}
+	fmt.Fprintf(r.out, "jobs: %d passed, %d failed, %d skipped\n", counts[passed]+counts[reused]+counts[excused], counts[failed], counts[skipped])
+	return len(r.results) > 0 && counts[failed]+counts[skipped] == 0
 }

@@ -21,9 +21,6 @@ const (
 
 	// One computing job alone leaves cores idle, and each needs gigabytes.
 	coresForEachComputing = 6
-
-	// largeMachine has the cores for every job, so a job that it would skip is a mistake.
-	largeMachine = 16
 )
 
 // run is one run of some jobs.
@@ -53,11 +50,7 @@ func (t *task) session() session { return session(t.cmd.Process.Pid) }
 func (r *run) sift(jobs []*job) (left []*job) {
 	for _, j := range jobs {
 		if j.least > len(r.cores) {
-			outcome := skipped
-			if len(r.cores) >= largeMachine {
-				outcome = failed
-			}
-			r.report(result{job: j, outcome: outcome, why: fmt.Sprintf("it needs %d cores", j.least)})
+			r.report(result{job: j, outcome: skipped, why: fmt.Sprintf("it needs %d cores", j.least)})
 			continue
 		}
 		if j.isProof() {

@@ -56,7 +56,14 @@ func Race(t testing.TB, broken error, ceiling Ceiling, more ...Ceiling) {
 	Issue(t, broken)
 }
 
-// Inconclusive ends a test that the machine kept from showing anything about time, after it has checked all else.
+// NotRun skips a test for which this machine lacks something. That fails .ci/run.
+func NotRun(t testing.TB, why string) {
+	t.Helper()
+	Note(t, "NOT RUN", why)
+	t.SkipNow()
+}
+
+// Inconclusive ends a test whose deadlines say nothing because the machine stalled. It must have judged every answer.
 // The test is skipped, and does not pass. "go test" prints no skips, so .ci/run names a file in which to list them.
 func Inconclusive(t testing.TB, why string) {
 	t.Helper()

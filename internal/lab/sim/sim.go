@@ -35,6 +35,8 @@ type Simulator struct {
 	GOGC string // changes nothing in a run. By default, only large runs collect garbage.
 	// OverloadEvery makes one seed in so many of a search one of an overload. If it is 0, none is.
 	OverloadEvery uint64
+	// MixedStamps is that of each order of a search.
+	MixedStamps bool
 }
 
 // Run is the outcome of one seed.
@@ -95,7 +97,7 @@ func (s Simulator) Search(ctx context.Context, first uint64, count int, visit fu
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := first; seed < first+uint64(count) && searching.Err() == nil; seed++ {
 		runs.Go(func() error {
-			run, err := s.Run(searching, hook.Order{Seed: seed, Overload: s.OverloadEvery > 0 && (seed-1)%s.OverloadEvery == 0})
+			run, err := s.Run(searching, hook.Order{Seed: seed, MixedStamps: s.MixedStamps, Overload: s.OverloadEvery > 0 && (seed-1)%s.OverloadEvery == 0})
 			if err == nil && seed%repeatEvery == 0 {
 				err = s.repeat(searching, run)
 			}
@@ -151,7 +153,7 @@ func (s Simulator) firstThatFails(ctx context.Context, failed *Run, chunks [][]h
 		runs := make([]*Run, len(batch))
 		var tries errgroup.Group
 		for i, chunk := range batch {
-			order := hook.Order{Seed: failed.Seed, Overload: failed.Overload, Without: slices.Clone(failed.Without)}
+			order := hook.Order{Seed: failed.Seed, Overload: failed.Overload, MixedStamps: failed.MixedStamps, Without: slices.Clone(failed.Without)}
 			for _, ingredient := range chunk {
 				order.Without = append(order.Without, ingredient.Name)
 			}

@@ -48,6 +48,8 @@ type Order struct {
 	Trace string
 	// Overload makes the run one of an overload.
 	Overload bool
+	// MixedStamps has half of the seeds exchange no stamps.
+	MixedStamps bool
 }
 
 // OrderVariable names the environment variable that holds the Order.

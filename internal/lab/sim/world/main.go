@@ -108,7 +108,7 @@ func drawSetup() setup {
 		s.Rounds, s.Groups, s.Slots, s.Nodes = 2+r.IntN(2), pick(r, 1, 2, 3, 8, 20), pick(r, 10, 20, 40, 100), pick(r, 3, 5, 5, 5, 6, 7)
 	}
 	s.Fickle = hook.Random("stand-ins").IntN(3) == 0
-	s.Unstamped = hook.Random("stamps").IntN(2) == 0
+	s.Unstamped = hook.Ordered.MixedStamps && hook.Random("stamps").IntN(2) == 0
 	return s
 }
 
