@@ -136,6 +136,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [Checking progress](checking-progress.md) | From every state the faults stop, and a simulated clock shows whether answers come in time | It is enough that every request is answered, even by a refusal. |
 | [A plain check in minutes](a-check-in-minutes.md) | Every fault meets every kind of request at both sizes, rungs run side by side, and CI keeps the costliest | Keys and SHA-256 are worth a redesign. |
 | [A witness for every bound](witnesses-of-bounds.md) | One real run must reach each bound that a report prints, or the check fails | A search that reaches its goals has reached its bounds. **This gave a false proof.** |
+| [Proving what a server does](proving-what-a-server-does.md) | Bounds imply runs and renewals; a proof that is too large for them samples them, and says so | A switch that is off needs no mention. |
 
 ## Testing and reviewing it
 

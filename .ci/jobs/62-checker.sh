@@ -16,7 +16,8 @@ out=$(mktemp -d)
 trap 'rm -rf "$out"' EXIT
 go build -o "$out/verdict" ./cmd/verdict
 
-check() { "$out/verdict" check --budget 1h --trace "$out/$$.trace" "$@"; }
+# These proofs leave out runs and renewals, as docs/checker.md and their reports say. The job "ladder" has smaller ones with both.
+check() { "$out/verdict" check --runs=false --renewal=false --budget 1h --trace "$out/$$.trace" "$@"; }
 certify() { check "$@" --certificate "$out/$$.cert" && "$out/verdict" verify "$out/$$.cert"; }
 export out
 export -f check certify

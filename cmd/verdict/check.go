@@ -41,6 +41,10 @@ scenarios that between them hold every kind of fault, and every pair of kinds wh
 flags go together. That takes about four minutes on six cores. It ends by saying what
 was proved, what was only sampled, and what was left out.
 
+Bounds imply --runs and --renewal, which a server always does. Where those would
+make the proof too large, they are only sampled, and the report lists them as left
+out. Give either flag to insist on it, or --runs=false or --renewal=false to omit it.
+
 Five replicas with three proposers and two crashes imply --restarted and --no-joins,
 unless either is given. The report then says RESTRICTED, and the smaller sizes
 that come first are searched without them. To lift both, give --restarted=false
@@ -124,6 +128,9 @@ func (c *checker) completePlan(given func(flag string) bool) (err error) {
 		p.Method = ladder.ByCases
 	case !given("cases") && !given("without"):
 		p.Method = ladder.MethodFor(c.scenario)
+	}
+	if p.Goal != nil {
+		p.Serve(!given("runs"), !given("renewal"))
 	}
 	p.Without, err = search.ParseReductions(c.without)
 	return err

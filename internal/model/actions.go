@@ -230,7 +230,7 @@ func (n *node) offerCopying(offer offer) {
 		if n.group.Vouches && !n.restored {
 			offer(vouch, "", func(*check.Env) { n.replica.Vouch() })
 		}
-	case (n.group.Renewal || n.group.Rehome || n.group.StandIns > 0) && n.replica.CatchingUp() && n.group.isHome(n.id):
+	case n.group.homesCopy() && n.replica.CatchingUp() && n.group.isHome(n.id):
 		offer(pull, "", pullAll)
 	case n.replica.Markers().Closed() != nil:
 		offer(pull, "", pullAll)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
 // An export looks at disks until their attestations are conclusive. It misses a slot
@@ -26,7 +27,10 @@ func (n *node) offerExport(offer offer) {
 		return
 	}
 	if attestation, ok := n.replica.Attest(n.disk.durable.savedHeader()); ok && n.backed(attestation) {
-		offer("show the disk to an export", "", func(env *check.Env) { env.Observe(emptyHanded(attestation)) })
+		offer("show the disk to an export", "", func(env *check.Env) {
+			encoded := wire.NewReader(attestation.Append(nil))
+			env.Observe(emptyHanded(replica.ReadAttestation(&encoded)))
+		})
 	}
 }
 

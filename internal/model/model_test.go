@@ -1,6 +1,7 @@
 package model_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -47,6 +48,17 @@ func TestWentBackIsRefusedWhereTheHomeCannotDecideFirst(t *testing.T) {
 	for _, setting := range []string{"home-away", "floor", "conflict"} {
 		if _, err := model.Parse(base + " " + setting); err == nil {
 			t.Errorf("%q was accepted", setting)
+		}
+	}
+}
+
+func TestTheBoundsNameEverySetting(t *testing.T) {
+	least := model.Scenario{Replicas: 3, Proposers: 1}
+	bounds := least.System().Bounds
+	named := strings.FieldsFunc(strings.Join(bounds, " "), func(r rune) bool { return r == ' ' || r == ',' })
+	for _, setting := range least.Settings() {
+		if !slices.Contains(named, setting.Name) && !slices.Contains([]string{"proposers", "slots"}, setting.Name) {
+			t.Errorf("the bounds do not say that %s is left out:\n%s", setting.Name, strings.Join(bounds, "\n"))
 		}
 	}
 }

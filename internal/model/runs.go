@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/verdict-project/verdict/check"
-	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
@@ -23,8 +22,6 @@ const (
 	goalRunPartly  = "votes for a part of a run"
 	goalRunRead    = "a read answered in its run"
 )
-
-var oneHome = paxos.NewHomes(0, []paxos.HomeRule{{Zone: "first"}}, [paxos.MaxSeats]string{"first"})
 
 // runPacket is a message about a run. Its receiver decodes only the message. The rest lets lemmas and traces show the single
 // messages that it stands for, and stands in for the epochs that a server remembers by their stamps.
@@ -112,7 +109,7 @@ func (s *Scenario) runBudgets() (inRuns, single int) {
 		inRuns += once(s.proposesInRuns(id))
 		single += once(s.mayPropose(id) && !s.proposesInRuns(id))
 	}
-	return min(inRuns, s.Proposers) + once(s.Slots > 1) + once(s.Move), min(single, s.Proposers)
+	return min(inRuns, s.Proposers) + once(s.Slots > 1) + once(s.Move) - once(s.WentBack), min(single, s.Proposers)
 }
 
 // offerRuns lets a home propose for its next few slots at once, and lets any node forget a run.
@@ -199,12 +196,12 @@ func (n *node) sendRun(env *check.Env, source runSource, message string, to repl
 
 // receiveRun ignores a run that the process has, and the bits of one that it lacks. Like a server, it does not keep a run of reads.
 func (n *node) receiveRun(env *check.Env, p runPacket) {
-	bits := p.bits()
-	i, known := n.findRun(bits.Run)
-	if n.idle || known == (bits.Kind == replica.Accept) || n.group.waits() && !n.calm && n.savingHeader() {
+	if n.idle || n.group.waits() && !n.calm && n.savingHeader() || n.admit(env, int(p.from)-1, p.greeting) != behindGreeting {
 		return
 	}
-	if n.admit(env, int(p.from)-1, p.greeting) != behindGreeting {
+	bits := p.bits()
+	i, known := n.findRun(bits.Run)
+	if known == (bits.Kind == replica.Accept) {
 		return
 	}
 	if !known {

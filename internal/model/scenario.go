@@ -59,9 +59,9 @@ type Scenario struct {
 	// ReadErrors make a disk fail to read a record.
 	ReadErrors int
 
-	// The switches below are all off by default, and the ladder gives them where they matter. Most widen the search. Each of
-	// those gains the bugs of what it names, and is off since it multiplies the states. Give it after a change to that part of
-	// the core. Those that narrow it say so. They gain time, and are off since "safe" then says less. Give one only if the
+	// The switches below are off by default, but for Runs and Renewal in a check with bounds. The ladder gives them where they matter.
+	// Most widen the search. Each of those gains the bugs of what it names, and is off since it multiplies the states. Give it after
+	// a change to that part of the core. Those that narrow it say so. They gain time, and are off since "safe" then says less. Give one only if the
 	// search does not end without it. No gain was measured by itself unless a figure is given. Each names its entry in journal/,
 	// or says "no entry".
 
@@ -96,6 +96,9 @@ type Scenario struct {
 	// HomeAway narrows StandIns: the first slot's home proposes nothing, so that two proposers show a stand-in's own stand-in.
 	// With three proposers that proof had not ended in 30 minutes of processor (stand-ins.md).
 	HomeAway bool
+	// LastHome makes the last seat the home of every slot. Without it the first slot's home is seat 0, which hides a mistake in a seat's number.
+	// See bugs/the-ladder-missed-three-kinds.md.
+	LastHome bool
 	// Runs makes the first seat the home of every slot. It proposes for one or several at once, in runs.
 	// See runs.md.
 	Runs bool
@@ -258,12 +261,13 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "unfit", Flag: &s.Unfit, Help: "with move: before its claim, the new holder may be told not to count a seat"},
 		{Name: "rehome", Flag: &s.Rehome, Help: "a new map gives the slot another home, and each node learns of it in its own time"},
 		{Name: "home-away", Flag: &s.HomeAway, Help: "with stand-ins: the seats after the home propose, and the first of them may be passed over too"},
-		{Name: "runs", Flag: &s.Runs, Help: "all slots have one home, which proposes for several of them in one message"},
+		{Name: "last-home", Flag: &s.LastHome, Help: "the last seat is the slots' home, in place of the first"},
+		{Name: "runs", Flag: &s.Runs, Help: "all slots have one home, which proposes for several of them in one message, as in a server"},
 		{Name: "forming", Flag: &s.Forming, Help: "start before the group has formed"},
 		{Name: "all-emptied", Flag: &s.AllEmptied, Help: "every machine may be replaced by an empty one, and bootstrap may run at any time"},
 		{Name: "recovery", Flag: &s.Recovery, Help: "start just after 'verdict recover', with two survivors"},
 		{Name: "old-votes", Flag: &s.OldVotes, Help: "with recovery: the survivors hold votes, of which the highest must win"},
-		{Name: "renewal", Flag: &s.Renewal, Help: "a restarted home claims a new incarnation, to earn its ballot back"},
+		{Name: "renewal", Flag: &s.Renewal, Help: "a restarted home claims a new incarnation, to earn its ballot back, as in a server"},
 		{Name: "vouches", Flag: &s.Vouches, Help: "an operator vouches, truthfully, for a disk after a reboot"},
 		{Name: "trusted", Flag: &s.Trusted, Help: "every node runs with --trust-disk, and no disk is put back"},
 		{Name: "reticent", Flag: &s.Reticent, Help: "an empty or old disk shows its claim only once it can catch up, and a new holder gives notice before it claims, as in a server"},
@@ -354,6 +358,8 @@ func (s Scenario) Validate() error {
 		return errors.New("back needs steps, and cannot go with redirect or crossing")
 	case s.HomeAway && (s.StandIns < 2 || s.Proposers != 2 || s.Rehome):
 		return errors.New("home-away needs two proposers and at least two stand-ins, and cannot go with rehome")
+	case s.LastHome && (s.Rehome || s.WentBack || s.Progress):
+		return errors.New("last-home cannot go with rehome, went-back or progress")
 	case s.Unfit && !s.Move:
 		return errors.New("unfit needs move")
 	case s.Claimed && (!s.Move || s.Forming):
@@ -421,9 +427,12 @@ func (s *Scenario) mostUnnoticed() int { return s.Replicas / 2 }
 // waits reports whether messages wait while their receiver flushes a new epoch.
 func (s *Scenario) waits() bool { return s.ChangesEpoch() && !s.Hurried }
 
+// homesCopy reports whether a home that votes, and has lost its ballot, copies from the others to earn it back.
+func (s *Scenario) homesCopy() bool { return s.Renewal || s.Rehome || s.StandIns > 0 }
+
 // isHome reports whether a node holds, or will hold, the home seat of a slot.
 func (s *Scenario) isHome(id int) bool {
-	return id == 0 || id < len(s.slots()) && !s.Runs || id >= s.Replicas || s.Rehome && id == firstHome || s.mayStandIn(id)
+	return s.rank(id) == 0 || id < len(s.slots()) && !s.Runs && !s.LastHome || id >= s.Replicas || s.Rehome && id == firstHome || s.mayStandIn(id)
 }
 
 // mayPropose reports whether clients propose at a node. A new holder is the

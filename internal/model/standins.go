@@ -13,12 +13,12 @@ import (
 
 const goalStoodIn = "a stand-in skipped phase one"
 
-// rank returns a founder's place among the proposers. With stand-ins they follow the first slot's order.
+// rank returns a founder's place among the proposers. With stand-ins or LastHome they follow the first slot's order.
 func (s *Scenario) rank(id int) int {
-	if s.StandIns == 0 || s.Rehome || id >= s.Replicas {
+	if s.StandIns == 0 && !s.LastHome || s.Rehome || id >= s.Replicas {
 		return id
 	}
-	order, _ := newHomes.Order(slotNames[0], s.Replicas)
+	order, _ := s.firstHomes().Order(slotNames[0], s.Replicas)
 	return slices.Index(order[:], paxos.Seat(id))
 }
 

@@ -505,3 +505,6 @@ Found in release 0.2.0:
 - [A key changed how a handler ran](a-key-changed-how-a-handler-ran.md)
 - [Appends competed with their own hedges on slow disks](appends-competed-with-their-hedges.md)
 - [Stray parts of an export lost a later run's output](stray-parts-lost-an-output.md)
+- [Proofs left out runs and renewals, and did not say so](proofs-left-out-runs-and-renewals.md)
+- [A plain check missed three kinds of bug](the-ladder-missed-three-kinds.md)
+- [CI passed tests that had not run](ci-passed-what-had-not-run.md)

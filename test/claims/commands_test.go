@@ -98,7 +98,7 @@ func TestThreeLostDisksWaitForARecovery(t *testing.T) {
 func TestTheCheckerExitsAsPromised(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
-	c.expect(0, "check", "--replicas=3", "--proposers=2", "--certificate=proof")
+	c.expect(0, "check", "--replicas=3", "--proposers=2", "--renewal=false", "--certificate=proof")
 	c.expect(0, "verify", "proof")
 	proof := c.read("proof")
 	c.write("proof", proof[:len(proof)-9])

@@ -75,7 +75,7 @@ func TestTheTraceOfABrokenLemmaIsWrittenWhileTheSearchGoesOn(t *testing.T) {
 	}
 	// At three replicas this bug breaks no promise, so the samples go on until the budget is spent.
 	path := filepath.Join(t.TempDir(), "lemma.trace")
-	flags := "check --proposers 1 --crashes 0 --reboots 1 --vouches --prompt --samples 1000000000000 --budget 5m --trace"
+	flags := "check --runs=false --proposers 1 --crashes 0 --reboots 1 --vouches --prompt --samples 1000000000000 --budget 5m --trace"
 	search := exec.CommandContext(t.Context(), binary, append(strings.Fields(flags), path)...)
 	notes, err := search.StderrPipe()
 	if err != nil {
@@ -123,7 +123,7 @@ func TestTheProofOfALostDiskFailsOnAWeakFence(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			caught, err := bug.Hunt(t.Context(), t.TempDir(), strings.Fields(unhurried+" --replicas 5 --proposers 2 --disk-losses 1 "+flags)...)
+			caught, err := bug.Hunt(t.Context(), t.TempDir(), strings.Fields(unhurried+" --runs=false --replicas 5 --proposers 2 --disk-losses 1 "+flags)...)
 			if err != nil || caught.Trace.Property != "agreement" {
 				t.Fatal(caught.Trace, err)
 			}

@@ -94,3 +94,19 @@ func grid() (proved, sampled []rung) {
 	}
 	return proved, sampled
 }
+
+// servedCells sample every fault beside runs, which is how a server sends nearly all requests. At five replicas the home is the last
+// seat, and has a rival.
+func servedCells() (sampled []rung) {
+	for _, row := range rows {
+		for i, settings := range []string{"replicas=3 proposers=1", "replicas=5 proposers=2"} {
+			s, ok := mix(settings+" reads=1 runs no-joins reticent", row.fault)
+			if !ok {
+				panic(fmt.Sprintf("ladder: the grid has no %q in runs", row.fault))
+			}
+			s.LastHome, s.Renewal = s.Replicas == 5 && !s.Rehome, s.Renewal || s.Recovery // or its home would have no ballot for a run
+			sampled = append(sampled, rungs(gridSamples>>(1+2*i), []Scenario{s})...)
+		}
+	}
+	return sampled
+}

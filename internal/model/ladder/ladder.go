@@ -43,6 +43,9 @@ type Plan struct {
 	// Doubted, if set, is told of the first broken lemma at once. The check goes on, to find a broken promise.
 	// It is never called at the same time as Searched or Options.Progress, nor they as each other.
 	Doubted func(check.Report)
+
+	// beside has the searches that Serve adds to those that lead up to the goal.
+	beside []rung
 }
 
 // Result is the report that decides a check, with those of all its searches.
@@ -72,11 +75,13 @@ func (p Plan) rungs() []rung {
 		return standard(p.Whole)
 	case p.Samples > 0:
 		return []rung{{Scenario: *p.Goal, samples: p.Samples}}
-	case p.Method == Stateless:
-		return approach(*p.Goal)
 	}
 	ladder := approach(*p.Goal)
-	return slices.Insert(ladder, min(1, len(ladder)-1), scouting(*p.Goal)...)
+	early := slices.DeleteFunc(slices.Clone(p.beside), func(r rung) bool { return slices.Contains(ladder, r) })
+	if p.Method != Stateless {
+		early = append(early, scouting(*p.Goal)...)
+	}
+	return slices.Insert(ladder, min(1, len(ladder)-1), early...)
 }
 
 // OnLadder reports whether a plain check can come to the named scenario: as a rung, or in pursuit of a lemma that broke in one.

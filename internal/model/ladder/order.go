@@ -49,7 +49,7 @@ func standard(whole bool) []rung {
 
 var wholeLadder = sync.OnceValue(func() []rung {
 	proved, sampled := grid()
-	return withoutRepeats(withEveryPair(slices.Concat(firstMinute(proved), hardCases(), sampled, wideMixes())))
+	return withoutRepeats(withEveryPair(slices.Concat(firstMinute(proved), hardCases(), sampled, servedCells(), wideMixes())))
 })
 
 // firstMinute has the rungs that find the most for their cost: internal/lab/plant/bugs/README.md shows which catches what.
@@ -80,7 +80,7 @@ func hardCases() []rung {
 		part(2, rungs(pairCalms/2, parkingCalms[:1])), part(2, rungs(2*pairCalms, parkingCalms[1:])),
 		byCases(spareMachines), part(8, rungs(2*swarmSamples, moreMachines[:1])), rungs(2*swarmSamples, moreMachines[1:2]), part(2, rungs(2*swarmSamples, moreMachines[2:4])),
 		rungs(2*swarmSamples, moreMachines[4:]), part(4, rungs(6*swarmSamples, lastCopy)),
-		stampRungs(), runRungs(), standInRungs(), proofs(medium), sampledInPlain(4*swarmSamples, proofs(restartedBallot)),
+		rungs(gridSamples, copiedLeftovers), stampRungs(), runRungs(), standInRungs(), proofs(medium), sampledInPlain(4*swarmSamples, proofs(restartedBallot)),
 	)
 }
 

@@ -106,6 +106,12 @@ func withoutJoins(scenarios []Scenario) []Scenario {
 	return scenarios
 }
 
+// copiedLeftovers have a disk catch up from others that hold a floor or a conflict.
+var copiedLeftovers = withoutJoins([]Scenario{
+	{Replicas: 3, Proposers: 2, Retries: 1, Reads: 1, DiskLosses: 1, Wipes: true, Floor: true, Prompt: true},
+	{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, Wipes: true, Conflict: true, Prompt: true},
+})
+
 // shipments put tables on a disk that is being filled, which must come to the same as a merge.
 var shipments = withoutJoins([]Scenario{
 	{Replicas: 3, Proposers: 2, DiskLosses: 1, Wipes: true, Paged: true, Tables: true, Prompt: true},

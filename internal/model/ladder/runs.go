@@ -39,6 +39,8 @@ func runRungs() []rung {
 		}))),
 		narrow(swarmSamples, withRuns(withoutJoins([]Scenario{{Replicas: 3, Proposers: 2, Slots: 3}}))), // an exception in one of two runs
 		eager(byCases(withRuns(fences[:1]))),
+		byCases(withRuns(withoutJoins([]Scenario{{Replicas: 3, Proposers: 1, Reads: 1, Move: true, Prompt: true}}))),        // a read's bit from another epoch
+		rungs(gridSamples/4, withRuns(withOneRead([]Scenario{{Replicas: 5, Crashes: 1, Reboots: 1, Introductions: true}}))), // replicas meet in a run
 		// A run meets a replica that is catching up, and a home's second run for a slot meets the votes for its first.
 		eager(byCases(withRuns(withoutJoins([]Scenario{{Replicas: 3, Proposers: 2, Retries: 1, DiskLosses: 1, Wipes: true, Prompt: true}})))),
 		part(4, rungs(pairCalms, withRuns(features[:1]))), part(4, rungs(pairSamples, withRuns(features[1:]))),

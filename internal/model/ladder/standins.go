@@ -12,7 +12,7 @@ func standInRungs() []rung {
 			{Replicas: 3, Proposers: 2, StandIns: 2, Prompt: true, Retries: 1},                 // the order of two homes' votes
 			{Replicas: 3, Proposers: 2, StandIns: 1, Prompt: true, DiskLosses: 1, Wipes: true}, // a promise lost with its disk
 			{Replicas: 3, Proposers: 2, StandIns: 2, Prompt: true, HomeAway: true},             // two seats are passed over
-			{Replicas: 5, Proposers: 2, StandIns: 3, Prompt: true},                             // a copy that is half done at the next turn
+			{Replicas: 5, Proposers: 2, StandIns: 3, Prompt: true, LastHome: true},             // a copy that is half done at the next turn, and the greatest seat
 		})),
 		sampledInPlain(swarmSamples, byCases(withoutJoins([]Scenario{
 			{Replicas: 3, Proposers: 2, StandIns: 1, Prompt: true, Crashes: 1},   // a promise lost with its process

@@ -55,17 +55,25 @@ func (p Plan) Summary(result Result) Summary {
 	if len(absent) > 0 {
 		s.NotCovered = append(s.NotCovered, strings.Join(absent, ", "))
 	}
-	for _, r := range restrictions {
-		if !slices.ContainsFunc(all, func(s Scenario) bool { return !r.applies(s) }) {
-			s.NotCovered = append(s.NotCovered, r.hides)
-		}
-	}
+	s.NotCovered = append(s.NotCovered, omittedByAll(all)...)
 	s.NotCovered = append(s.NotCovered, "larger numbers, and other mixes",
+		"claims of several names, chains and 'once', whose searches are tests of the source",
 		"all that is outside the replica: the store, the network code and the timers ('verdict chaos' tests those)")
 	if p.isPlain() {
 		s.LeftOut = []string{leftOutOfPlain()}
 	}
 	return s
+}
+
+func omittedByAll(scenarios []Scenario) (omitted []string) {
+	for i, s := range scenarios {
+		if own := s.Omissions(); i == 0 {
+			omitted = own
+		} else {
+			omitted = slices.DeleteFunc(omitted, func(hidden string) bool { return !slices.Contains(own, hidden) })
+		}
+	}
+	return omitted
 }
 
 func leftOutOfPlain() string {
@@ -169,20 +177,6 @@ func retries(s Scenario) int {
 		return s.Retries * s.Proposers
 	}
 	return s.Retries
-}
-
-// restrictions make a search cheaper, and each hides something.
-var restrictions = []struct {
-	hides   string
-	applies func(Scenario) bool
-}{
-	{"writes that wait for a flush (--prompt)", func(s Scenario) bool { return s.Prompt }},
-	{"rivals that join an open round (--no-joins)", func(s Scenario) bool { return s.NoJoins }},
-	{"replicas other than the home before their first restart (--restarted)", func(s Scenario) bool { return s.Restarted }},
-	{"disks put back to an earlier state (--wipes)", func(s Scenario) bool { return s.Wipes }},
-	{"reads at all nodes but one (--one-reader)", func(s Scenario) bool { return s.OneReader }},
-	{"all that comes before the return to a snapshot, and catch-ups at all nodes but one (--went-back)", func(s Scenario) bool { return s.WentBack }},
-	{"proposals and copies (--only-stamps)", func(s Scenario) bool { return s.OnlyStamps }},
 }
 
 // String lays the summary out in lines of at most about a hundred columns.
