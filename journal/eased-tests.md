@@ -563,7 +563,7 @@ It now demands that the table is taken, and that its retired records cannot be r
 `TestNoShareJoinsARunThatHasNone` demanded that such a share exits with an error, which was the fault. It now demands that the share waits and loads nothing, and then joins the next first share.
 ## Stamps in the simulator, a burst of results, and what did not run
 
-- **Half of the simulator's seeds ran without stamps,** which no server does. All 3,000 now have them. CI adds 200 with `--mixed-stamps`, the old draw, and hunts the planted bugs with that too, since stamps expose a rollback before the defences behind them are tried.
+- **Half of the simulator's seeds ran without stamps,** which no server does. The first 2,800 now have them, and all 3,000 were run so once. The last 200 keep the old draw, by `--mixed-stamps`, and CI hunts the planted bugs with that too, since stamps expose a rollback before the defences behind them are tried.
 - **Go's burst of 750 large results** had fallen to 150 after it failed. It is back, with its 60 s, as `TestKnownIssueABurstOfLargeResultsIsRecordedSlowly`. It is a race, since one run recorded 734 in that time and another all. It fails if fewer than half are recorded, or any is lost. It lacks the old test's rival, which the test of 150 keeps.
 - **`TestOnlyASmallMachineMaySkipAJob`** allowed a skip on fewer than 16 cores. Its successor, `TestWhatDidNotRunFailsTheRunAndAStallDoesNot`, allows none.
 - **The ceilings** of 50% and 98% in `test/deadlines` are unchanged, and an impaired majority in `.ci/judged` still has none. No series of sound runs has been recorded from which to set tighter ones.

@@ -12,7 +12,7 @@
 | 3 x 2, two crashes | | | over 500 |
 | 3 x 2, a retry | | | over 370 |
 | 3 x 3 | | | over 520 |
-| 5 x 2 | 11,431 boxes | 70, and 78,400 boxes | over 860 |
+| 5 x 2 | 11,431 boxes | 70, and 78,000 to 117,000 boxes | over 860 |
 | 5 x 3 | 2,160 | over 1,100 | |
 | 5 x 3, no crash | | over 410 | |
 | 5 x 3, by cases | | over 560 | |

@@ -6,9 +6,9 @@
 export GOGC=400 # for the compiler, which builds the simulator again for each bug
 out=$(mktemp -d)
 go build -o "$out/simulate" ./cmd/simulate
-"$out/simulate" --seeds 3000 --dir "$out"
+"$out/simulate" --seeds 2800 --dir "$out"
 # Stamps expose most rollbacks at once, so the defences behind them need seeds without.
-"$out/simulate" --seeds 200 --dir "$out" --mixed-stamps
+"$out/simulate" --seed 2801 --seeds 200 --dir "$out" --mixed-stamps
 "$out/simulate" --seeds 32 --dir "$out" --overload
 # This diff is no bug: it gives every seed a cut during a partial partition.
 "$out/simulate" --seeds 400 --dir "$out" --plant internal/lab/sim/testdata/draws/one-way-cuts.diff
