@@ -46,6 +46,7 @@ type call struct {
 	sent   bool      // some node may have received the request
 	sentAt time.Time // when the first attempt was
 	cause  error     // the latest failure
+	doubts int       // of a Request: the attempts that were sent, and may yet take effect
 
 	ended bool
 	reply stream.Reply
@@ -75,12 +76,18 @@ type attempt struct {
 	late      bool
 	refused   bool
 	unheld    bool // it is a wait for which the node had no room, which says nothing against the node
+	// A Request is not late before excusedUntil, since it or its answer is still on a slow link, which a hedge would only share.
+	excusedUntil time.Time
+	arriving     bool
 
 	handle func(reply stream.Reply, took time.Duration) // in place of a call, for the client's own requests
 }
 
 func (a *attempt) withdrawn() bool { return a.call == nil }
 func (a *attempt) inWindow() bool  { return a.immediate && !a.relay }
+func (a *attempt) isExcused() bool {
+	return !a.excusedUntil.IsZero() && time.Now().Before(a.excusedUntil)
+}
 
 // A signal wakes the one goroutine that waits for it. It has room for one element.
 type signal chan struct{}
@@ -88,8 +95,14 @@ type signal chan struct{}
 // ask sends the request to one node after another, until one answers or ctx ends. If limited is set, DefaultTimeout
 // stands in for a deadline that ctx lacks. The reply's outcome is Won, Decided or Undecided.
 func (c *lane) ask(ctx context.Context, request stream.Call, limited bool) (stream.Reply, error) {
+	call := c.run(ctx, request, limited)
+	return call.reply, call.err
+}
+
+// run is ask, but returns the whole call once it has ended.
+func (c *lane) run(ctx context.Context, request stream.Call, limited bool) *call {
 	if err := ctx.Err(); err != nil {
-		return stream.Reply{}, because(ErrUnavailable, err)
+		return &call{err: because(ErrUnavailable, err)}
 	}
 	request.Trace = traceOf(ctx)
 	call := &call{client: c, request: request, done: c.signals.Get().(signal)}
@@ -111,7 +124,7 @@ func (c *lane) ask(ctx context.Context, request stream.Call, limited bool) (stre
 		<-call.done
 	}
 	c.signals.Put(call.done)
-	return call.reply, call.err
+	return call
 }
 
 // metOutage reports whether the call has been stranded, or is now only with nodes that do not even answer a ping.
@@ -277,7 +290,7 @@ func (call *call) deny(denial error) {
 // unlessSent returns err, unless the call is a proposal that may have reached a node: then it returns an
 // [UnknownOutcomeError]. The attempts must have been withdrawn.
 func (call *call) unlessSent(err, reason error) error {
-	if call.request.Kind == stream.Propose && call.sent {
+	if call.request.Kind == stream.Propose && call.sent && call.request.Web == nil {
 		return &UnknownOutcomeError{Slot: call.request.Slot, Key: call.request.Key, Err: reason}
 	}
 	return err

@@ -170,7 +170,11 @@ func (l *link) run(ctx context.Context) {
 	c := l.client
 	c.gate.enter(ctx, &c.opened)
 	ctx, cancel := context.WithTimeout(ctx, deadTimeout)
-	conn, named, err := c.dial(ctx, l.address)
+	dial := c.dial
+	if c.carriesRequests() {
+		dial = c.dialer.DialWeb
+	}
+	conn, named, err := dial(ctx, l.address)
 	cancel()
 	c.gate.leave()
 	if err == nil {
@@ -231,6 +235,13 @@ func (l *link) received(conn stream.Caller, replies []stream.Reply, err error) b
 		return false
 	}
 	now := time.Now()
+	if !slices.ContainsFunc(replies, func(r stream.Reply) bool { return r.Outcome != stream.Cancelled }) {
+		for _, reply := range replies {
+			l.deliver(reply, now)
+		}
+		l.drain(now)
+		return true
+	}
 	if l.silent {
 		l.pingedAt = now // its silence was no queue, and must not keep the backlog from its homes
 		l.stopDial()     // or a node that wakes would have to shake hands with its whole crowd
@@ -265,7 +276,10 @@ func (l *link) replace(conn stream.Caller) {
 	}
 	l.setState(conn, l.dialling)
 	l.pending, l.inFlight = map[uint64]*attempt{}, 0
-	l.waitRoom = waitRoom{}
+	l.waitRoom, l.room = waitRoom{}, 0
+	if poster, ok := conn.(*stream.Poster); ok {
+		l.room = poster.Room()
+	}
 	l.quickest, l.leastPing, l.sounding, l.aside = 0, 0, false, false
 	l.silent, l.pinging, l.probing, l.served, l.refusingSince = false, false, false, false, time.Time{}
 }
@@ -322,7 +336,7 @@ func (l *link) keepAlive() {
 		l.wanted, l.wantedAt = false, now
 	}
 	switch {
-	case l.pinging && !l.silent && now.Sub(l.heardAt) >= deadTimeout:
+	case l.pinging && !l.silent && now.Sub(l.heardAt) >= deadTimeout+l.uploadTime():
 		l.silent = true
 		l.markSuspect(l.noteFault(errSilent))
 	case !l.refusingSince.IsZero() && now.Sub(l.refusingSince) >= refusalTimeout && l.mayBeBalancer():

@@ -30,7 +30,7 @@ func (l *link) noteDenial() {
 	if time.Since(l.redialledAt) >= denialCountLasts {
 		l.redials = 0
 	}
-	if l.redialling = l.redials < denialRedials && len(l.client.endpoints) <= maxBalancers && l.mayBeBalancer(); l.redialling {
+	if l.redialling = l.redials < denialRedials && len(l.client.addresses) <= maxBalancers && l.mayBeBalancer(); l.redialling {
 		l.redials, l.redialledAt = l.redials+1, time.Now()
 		l.client.after(retryInterval/4, l.open)
 	}
@@ -62,7 +62,7 @@ func (call *call) denial() (reason error) {
 
 // isFinalDenial reports whether a node has found no right to the prefix, or most of the first few endpoints have refused the
 // credential. One alone may only be late to learn of a new credential, and is counted in deniers.
-func (l *lister) isFinalDenial(refusal *stream.ListError, deniers map[string]int, address string) bool {
+func (l *feeds) isFinalDenial(refusal *stream.ListError, deniers map[string]int, address string) bool {
 	if refusal.Status != http.StatusUnauthorized {
 		return refusal.Status == http.StatusForbidden
 	}

@@ -48,9 +48,10 @@
 //
 // # Speed
 //
-// Share one Client. It keeps one connection to each node that it uses, and
-// concurrent calls travel on it together. A call waits for others only while a
-// node has no room, and what [Client.Once] records goes ahead of them even then.
+// Share one Client. It keeps one connection for slots to each node that it uses, and
+// concurrent calls travel on it together. Other calls go as HTTP requests, which share
+// a few more connections if there is TLS. A call waits for others only while a node has no
+// room, and heartbeats, renewals and what [Client.Once] records go ahead of them even then.
 //
 // The client learns the cluster's map from any endpoint, and then goes straight
 // to the replica that is best placed to answer. That only saves a hop: where the

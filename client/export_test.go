@@ -1,8 +1,6 @@
 package client
 
 import (
-	"slices"
-
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
@@ -16,8 +14,9 @@ func (c *Client) HasMap() bool {
 // Adopt gives the client a map, as if a node had sent it.
 func (c *Client) Adopt(m *topology.Map) { c.adopt(m) }
 
-// MayCallOnceAt reports whether the map has given the client that address for its beats.
+// MayCallOnceAt reports whether the map has given the client that address for the ends of runs.
 func (c *Client) MayCallOnceAt(address string) bool {
-	nodes := c.heartbeat.lister.nodes.Load()
-	return nodes != nil && slices.Contains(*nodes, address)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.lanes[endLane].links[address] != nil
 }

@@ -2,10 +2,8 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,19 +15,19 @@ import (
 const (
 	// beatsPerLease leaves two thirds of a lease to get a beat answered.
 	beatsPerLease = 3
-	// A beat that is not answered is followed by another, at the next endpoint, after a twelfth of the lease within these bounds.
+	// A beat that is not answered is followed by another after a twelfth of the lease within these bounds.
 	leastBeatGap, longestBeatGap = 20 * time.Millisecond, 250 * time.Millisecond
+	beatTimeout                  = 3 * time.Second
 	maxOpenBeats                 = 8
 	// maxBeatRanges is how many ranges of numbers always fit into a beat.
 	maxBeatRanges = stream.MaxBeat / 32
 )
 
 // heartbeat shows the nodes that the client still holds some things, each of which has a number. It waits for no other
-// call, and has connections of its own. It beats only while something has been held for a third of its lease.
+// call, and has a lane of its own. It beats only while something has been held for a third of its lease.
 type heartbeat struct {
-	id     string
-	lister *lister
-	open   atomic.Int32 // beats
+	id   string
+	open atomic.Int32 // beats
 
 	mu       sync.Mutex
 	last     uint64 // of the numbers
@@ -47,6 +45,7 @@ type holding struct {
 // holdNumber returns a number of the heartbeat, as ID.NUMBER, which is in every beat until letGo is called.
 func (c *Client) holdNumber(lease time.Duration) (_ string, letGo func()) {
 	h := &c.heartbeat
+	c.lanes[beatLane].connectFor(h.id)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.last++; h.held == nil {
@@ -98,7 +97,9 @@ func (c *Client) beatIfDue() {
 	h.open.Add(1)
 	go func() {
 		defer h.open.Add(-1)
-		if c.sendBeat(h.id, numbers) == nil {
+		ctx, cancel := context.WithTimeout(c.open, beatTimeout)
+		defer cancel()
+		if c.RelayBeat(ctx, h.id, numbers) == nil {
 			h.mu.Lock()
 			defer h.mu.Unlock()
 			if now.After(h.answered) {
@@ -108,45 +109,12 @@ func (c *Client) beatIfDue() {
 	}()
 }
 
-// sendBeat asks one endpoint. The next beat goes to the next, unless this one has been answered by then.
-func (c *Client) sendBeat(id string, numbers stream.Numbers) error {
-	ctx, cancel := context.WithTimeout(c.open, pageTimeout)
-	defer cancel()
-	l := c.heartbeat.lister
-	turn := l.current.Add(1) - 1
+// RelayBeat takes a beat of another's heartbeat to the nodes, as "verdict proxy" does. Other programs need only [WithLease].
+func (c *Client) RelayBeat(ctx context.Context, id string, numbers stream.Numbers) error {
 	for some := range slices.Chunk(numbers, maxBeatRanges) {
-		_, err := l.Beat(ctx, l.addressOf(turn), id, some)
-		if spare, address := c.spareWay(err); spare != nil {
-			_, err = spare.Beat(ctx, address, id, some)
-		}
-		if err != nil {
+		if _, _, err := request[struct{}](ctx, &c.lanes[beatLane], stream.Beat(id, some), 0); err != nil {
 			return err
 		}
 	}
-	l.current.Store(turn)
 	return nil
-}
-
-// RelayBeat takes a beat of another's heartbeat to the nodes, as "verdict proxy" does. Other programs need only [WithLease].
-func (c *Client) RelayBeat(ctx context.Context, id string, numbers stream.Numbers) error {
-	ctx, cancel := withDefaultTimeout(ctx)
-	defer cancel()
-	ended, again, cause := make(chan error, maxOpenBeats), time.After(0), errors.New("no node has answered")
-	for open := 0; ; {
-		select {
-		case <-again:
-			if again = time.After(retryInterval); open < maxOpenBeats {
-				open++
-				go func() { ended <- c.sendBeat(id, numbers) }()
-			}
-		case cause = <-ended:
-			if open--; cause == nil {
-				return nil
-			} else if _, refusal := problemIn(cause); refusal != nil && refusal.Status == http.StatusTooManyRequests {
-				return because(ErrOverloaded, cause)
-			}
-		case <-ctx.Done():
-			return because(ErrUnavailable, cause)
-		}
-	}
 }

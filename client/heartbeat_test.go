@@ -22,7 +22,7 @@ const lease = 3 * time.Second
 func TestOneHeartbeatKeepsManyClaimsBeyondTheirContextsAndPastAFrozenNode(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t, 3)
-	owner, rival := nodes.connect(t, nodes.endpoints()), nodes.connect(t, []string{nodes.nodes[0].backdoor})
+	owner, rival := nodes.connect(t, nodes.endpoints()), nodes.connect(t, []string{nodes.nodes[0].backdoor}, client.WithMaxConnections(0))
 	var claimed, calls sync.WaitGroup
 	var names []string
 	finish := make(chan struct{})
@@ -89,7 +89,6 @@ func TestAFirstRunTakesTwoRequestsAndADuplicateOrAReplayOne(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t, 3)
 	c, ctx, name := nodes.connect(t, nodes.endpoints()[:1], client.WithMaxConnections(0)), within(t, patience), freshSlot()
-	before := nodes.nodes[0].count(" /v1/") // of the founding
 	expectRun(t, 1, true)(c.Once(ctx, name, request, func(ctx context.Context, fence int) ([]byte, error) {
 		_, err := c.Once(ctx, name, request, mustNotRun(t), client.NoWait())
 		if open, ok := errors.AsType[*client.InProgressError](err); !ok || open.Fence != 1 || open.Overdue || !errors.Is(err, client.ErrNoWait) {
@@ -101,7 +100,7 @@ func TestAFirstRunTakesTwoRequestsAndADuplicateOrAReplayOne(t *testing.T) {
 		return numbered(ctx, fence)
 	}, client.TakeOverAfter(time.Hour)))
 	expectRun(t, 1, false)(c.Once(ctx, name, nil, mustNotRun(t), client.AnyRequest()))
-	if sent := nodes.nodes[0].count(" /v1/") - before; sent != 5 {
+	if sent := nodes.nodes[0].count(" /v1/once/") + nodes.nodes[0].count(" /v1/heartbeats/"); sent != 5 {
 		t.Errorf("that took %d requests, want 5", sent)
 	}
 }
@@ -110,10 +109,10 @@ func TestAClaimWhoseAnswerIsLostIsWithdrawn(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t, 3)
 	m, name := nodes.nodes[0], freshSlot()
-	c, other := nodes.connect(t, nodes.endpoints()[:1]), nodes.connect(t, []string{m.backdoor}, client.WithMaxConnections(0))
+	c, other := nodes.connect(t, nodes.endpoints()[:1], client.WithMaxConnections(0)), nodes.connect(t, []string{m.backdoor}, client.WithMaxConnections(0))
 	ctx, leave := context.WithCancel(within(t, patience))
 	defer leave()
-	m.lose(toClient)
+	m.loseFrom("POST /v1/once/", toClient)
 	go func() {
 		_, _ = other.Wait(ctx, name+"/once/0")
 		leave()
@@ -132,7 +131,9 @@ func TestAWaitingCallerLearnsThatItsLateClaimHasWon(t *testing.T) {
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Verdict-Cluster", clusterID)
 		status, answer := http.StatusAccepted, `"in progress","fence":2`
-		if r.Method == http.MethodPut {
+		if r.URL.Path == "/v1/stream" {
+			status = http.StatusNotFound
+		} else if r.Method == http.MethodPut {
 			status, answer = http.StatusCreated, `"succeeded","fence":2`
 		} else if r.Method == http.MethodPost {
 			switch begins.Add(1) {
@@ -171,7 +172,7 @@ func TestACallThatIsRefusedForGoodWithdrawsNothing(t *testing.T) {
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if w.Header().Set("Verdict-Cluster", clusterID); r.Method == http.MethodDelete {
 			t.Error("the call was withdrawn")
-		} else if requests.Add(1) == 1 {
+		} else if r.URL.Path != "/v1/stream" && requests.Add(1) == 1 {
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}

@@ -18,6 +18,9 @@ var ErrDeposed = errors.New("the term is over")
 // Leader is how an election stands. Term is 0 before the first, and Held is false once its Holder has resigned or fallen silent.
 type Leader = stream.Leader
 
+// unknownLeader is how no election stands.
+var unknownLeader = Leader{Held: true}
+
 // Election gives its terms to one holder after another. Any call may fail with [ErrInvalid], [ErrDenied], [ErrConflict], [ErrRetired] or [ErrUnavailable].
 type Election struct {
 	client *Client
@@ -37,7 +40,7 @@ func (e Election) Leader(ctx context.Context) (Leader, error) {
 // outages, and ends with the context, with [ErrSealed] or with any other error.
 func (e Election) Observe(ctx context.Context) iter.Seq2[Leader, error] {
 	return func(yield func(Leader, error) bool) {
-		for known, err := (Leader{Held: true}), error(nil); err == nil; { // which no election has
+		for known, err := unknownLeader, error(nil); err == nil; {
 			if known, err = e.awaitChange(ctx, known); !yield(known, err) {
 				return
 			}
@@ -46,8 +49,8 @@ func (e Election) Observe(ctx context.Context) iter.Seq2[Leader, error] {
 }
 
 func (e Election) awaitChange(ctx context.Context, known Leader) (Leader, error) {
-	for {
-		answer, err := e.client.RelayLeader(ctx, stream.LeaderCall{Op: stream.LeaderLook, Name: e.name, Wait: followPoll, Term: known.Term, Held: known.Held})
+	for seen := known != unknownLeader; ; seen = true {
+		answer, err := e.client.callLeader(ctx, stream.LeaderCall{Op: stream.LeaderLook, Name: e.name, Wait: followPoll, Term: known.Term, Held: known.Held}, seen)
 		if err == nil && answer.Leader != known || err != nil && !e.mayGoOn(ctx, err) {
 			return answer.Leader, err
 		}
@@ -63,13 +66,26 @@ func (e Election) mayGoOn(ctx context.Context, err error) bool {
 // It also fails with [ErrSealed].
 func (e Election) Campaign(ctx context.Context, holder string, lease time.Duration) (*Term, error) {
 	defer e.client.followMap()()
-	for {
-		// Each attempt has its own token, since its lease counts from when it was sent.
-		call, sent := stream.LeaderCall{Op: stream.LeaderCampaign, Name: e.name, Holder: holder, Lease: lease, Token: rand.Text()}, e.client.leaseTime()
-		attempt, cancel := context.WithTimeout(ctx, lease/5*3)
-		answer, err := e.client.RelayLeader(attempt, call)
-		if cancel(); err == nil && answer.Token != "" {
-			return e.hold(call, answer.Term, sent), nil
+	call := stream.LeaderCall{Op: stream.LeaderCampaign, Name: e.name, Holder: holder, Lease: lease}
+	for sent := (time.Time{}); ; {
+		if call.Token == "" { // a token is kept until it has an answer, or it could leave a term that nobody uses
+			call.Token, sent = rand.Text(), e.client.leaseTime()
+		}
+		e.client.lanes[renewalLane].connectFor(call.Request().Slot)
+		answer, err := e.client.RelayLeader(ctx, call)
+		for err == nil && answer.Token != "" {
+			if e.client.leaseTime().Sub(sent) < lease/5*2 {
+				return e.hold(call, answer.Term, sent), nil
+			}
+			// The lease counts from when a request was sent, so after a slow one the term begins with a renewal.
+			renewal := stream.LeaderCall{Op: stream.LeaderRenew, Name: e.name, Token: call.Token}
+			sent = e.client.leaseTime()
+			if _, err = e.client.RelayLeader(ctx, renewal); err == nil && e.client.leaseTime().Sub(sent) < lease/5*3 {
+				return e.hold(call, answer.Term, sent), nil
+			}
+		}
+		if !errors.Is(err, ErrUnavailable) {
+			call.Token = ""
 		}
 		for known := answer.Leader; err == nil && known.Held; {
 			last := known
@@ -157,31 +173,19 @@ func (t *Term) Resign(ctx context.Context) error {
 
 // RelayLeader takes one request of an election's HTTP interface to the nodes, as "verdict proxy" does. Other programs need only [Client.Election].
 func (c *Client) RelayLeader(ctx context.Context, call stream.LeaderCall) (stream.LeaderAnswer, error) {
+	return c.callLeader(ctx, call, false)
+}
+
+var leaderLanes = map[stream.LeaderOp]int{stream.LeaderCampaign: requestLane, stream.LeaderLook: requestLane, stream.LeaderRenew: renewalLane, stream.LeaderResign: endLane}
+
+// callLeader takes seen as [awaitNews] does.
+func (c *Client) callLeader(ctx context.Context, call stream.LeaderCall, seen bool) (stream.LeaderAnswer, error) {
 	if err := errors.Join(call.Check(), checkShortName(call.Name)); err != nil {
 		return stream.LeaderAnswer{}, because(ErrInvalid, err)
 	}
-	if _, limited := ctx.Deadline(); !limited {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, call.Wait+DefaultTimeout)
-		defer cancel()
-	}
-	l, patience := c.claims.lister, call.Wait
-	if call.Op == stream.LeaderRenew { // it is hedged after 100 ms, so that the shortest lease outlasts two frozen nodes
-		l, patience = c.ends.lister, 100*time.Millisecond-pageHedge
-	} else if call.Wait == 0 {
-		makeRoom, err := l.awaitTurn(ctx)
-		if err != nil {
-			return stream.LeaderAnswer{}, err
-		}
-		defer makeRoom()
-	}
-	answer, err := fetch(ctx, c, l, patience, func(ctx context.Context, address string) (stream.LeaderAnswer, string, error) {
-		return l.CallLeader(ctx, address, call)
+	isNews := func(a stream.LeaderAnswer) bool { return a.Term != call.Term || a.Held != call.Held }
+	return awaitNews(ctx, call.Wait, seen, isNews, func(ctx context.Context, hold time.Duration) (stream.LeaderAnswer, error) {
+		answer, _, err := request[stream.LeaderAnswer](ctx, &c.lanes[leaderLanes[call.Op]], call.Request(), hold)
+		return answer, err
 	})
-	if kind, refusal := problemIn(err); finalProblems[kind] != nil {
-		err = wordedError{finalProblems[kind], refusal}
-	} else if kind == "no-such-route" {
-		err = because(ErrInvalid, errors.New("that node or proxy has a release without elections; upgrade it"))
-	}
-	return answer, err
 }

@@ -30,6 +30,9 @@ const (
 	// queueingPerGap sets the gap between writes to a node: the time that calls spend queueing there, divided by
 	// this.
 	queueingPerGap = 4
+
+	// arrivalLasts is how long after a part of an answer the rest counts as arriving.
+	arrivalLasts = time.Second
 )
 
 // errRefused is a node's answer that it cannot reach a majority.
@@ -52,6 +55,7 @@ type link struct {
 	queue    queue
 
 	window    int
+	room      int           // see [stream.Poster.Room]
 	leastPing time.Duration // on this stream
 	sounding  bool          // a ping is under way to set the window, or has just been
 
@@ -64,7 +68,7 @@ type link struct {
 }
 
 func (l *link) hasRoom() bool {
-	return l.connected() && l.inFlight < l.window && l.inFlight < int(l.allowed)
+	return l.connected() && l.inFlight < l.window && l.inFlight < int(l.allowed) && (l.room == 0 || l.inFlight < l.room)
 }
 
 // sound pings the node again and again, for as long as calls wait for the window.
@@ -147,6 +151,11 @@ func (l *link) send(a *attempt) {
 	if a.call.sentAt.IsZero() {
 		a.call.sentAt = now
 	}
+	if web := request.Web; web != nil {
+		if a.call.doubts++; web.Patience > 0 {
+			a.excusedUntil = now.Add(web.Patience + l.hedgeDelay)
+		}
+	}
 	if a.inWindow() {
 		l.inFlight++
 	}
@@ -182,9 +191,9 @@ func (l *link) writeGap() time.Duration {
 	return min(l.queueing/queueingPerGap, minHedgeDelay).Truncate(time.Millisecond)
 }
 
-// cancel tells the node to stop waiting on behalf of a withdrawn attempt. Any other ends by its timeout.
+// cancel tells the node to stop waiting on behalf of a withdrawn attempt. Any other ends by its timeout, unless it is taking up a slow link.
 func (l *link) cancel(a *attempt) {
-	if !a.immediate && l.pending[a.id] == a {
+	if (!a.immediate || a.arriving) && l.pending[a.id] == a {
 		l.conn.Send(stream.Call{ID: a.id, Kind: stream.Cancel})
 	}
 }
@@ -197,6 +206,14 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 			l.hearNotice(aside)
 		}
 		return
+	}
+	if web := reply.Web; web != nil && web.Arriving {
+		if a.arriving, a.excusedUntil = true, now.Add(arrivalLasts); a.withdrawn() && a.handle == nil {
+			l.cancel(a)
+		}
+		return
+	} else if web != nil && web.Settled && !a.withdrawn() {
+		a.call.doubts--
 	}
 	delete(l.pending, a.id)
 	l.quickest = min(l.quickest, now.Sub(a.since))
@@ -225,7 +242,7 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 	case a.inWindow():
 		// The node shed the call. Unless another has it, it goes back to its old place in this link's queue, since any other replica
 		// would need an extra round of Paxos.
-		call.sent, call.cause = true, ErrOverloaded
+		call.sent, call.cause = true, overloaded(reply)
 		if call.forget(a); call.inFlight() == 0 {
 			call.try(l, a.direct)
 		}
@@ -238,6 +255,28 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 		a.refused = true
 		call.fail(a, ErrOverloaded)
 	}
+}
+
+func overloaded(reply stream.Reply) error {
+	if reply.Value == "" {
+		return ErrOverloaded
+	}
+	return because(ErrOverloaded, errors.New(reply.Value))
+}
+
+// uploadTime returns how long the Requests in flight may take to cross a slow link, before which no ping gets through.
+func (l *link) uploadTime() time.Duration {
+	bytes := 0
+	for _, a := range l.watched {
+		if !a.withdrawn() && a.call.request.Web != nil {
+			bytes += len(a.call.request.Web.Body)
+		}
+	}
+	return crossingTime(bytes)
+}
+
+func crossingTime(bytes int) time.Duration {
+	return time.Duration(min(bytes, endWindowBytes)) * time.Second / stream.SlowLinkBytes
 }
 
 // noteReach records what a call's outcome says about the node's reach. Only Won and Undecided take a majority.
@@ -273,11 +312,11 @@ func (l *link) adjustWindow(outcome stream.Outcome, now time.Time) {
 // abandon fails every attempt, the oldest first, so that its call moves on.
 func (l *link) abandon(cause error) { l.abandonBut(false, cause) }
 
-// abandonBut may spare the waits that have been sent.
+// abandonBut may spare the waits that have been sent, and the answers that are arriving.
 func (l *link) abandonBut(waits bool, cause error) {
 	var attempts []*attempt
 	for _, a := range l.pending {
-		if !a.withdrawn() && (a.immediate || !waits) {
+		if !a.withdrawn() && (a.immediate && !(a.arriving && a.isExcused()) || !waits) {
 			attempts = append(attempts, a)
 		}
 	}

@@ -31,7 +31,10 @@ func withAnswers(t *testing.T, answer func(*http.Request) (int, string), story f
 			defer far.Close()
 			if r, err := http.ReadRequest(bufio.NewReader(far)); err == nil {
 				_, _ = io.Copy(io.Discard, r.Body)
-				status, body := answer(r)
+				status, body := http.StatusNotFound, "" // as the proxy answers a ping
+				if r.URL.Path != stream.Path {
+					status, body = answer(r)
+				}
 				fmt.Fprintf(far, "HTTP/1.0 %d\r\nVerdict-Cluster: %s\r\n\r\n%s", status, strings.Repeat("1", 32), body)
 			}
 		}()

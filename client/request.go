@@ -5,36 +5,17 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
-	"net/http/httptrace"
+	"net/http"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 	"unicode"
 
+	"github.com/verdict-project/verdict/internal/sleep"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
-// What the calls of chains, claims, elections and Once share. Each is an HTTP request of its own, which fetch takes to the endpoints.
-
-const (
-	// In HTTP/1.1 each call in progress has a connection. So only maxTurns begin at once, or a crowd's handshakes would leave no time
-	// for answers. A call that is not answered makes room after longestTurn, so that a stopped group does not keep out the others.
-	maxTurns    = 64
-	longestTurn = 250 * time.Millisecond
-)
-
-func (l *lister) awaitTurn(ctx context.Context) (makeRoom func(), _ error) {
-	select {
-	case l.turns <- struct{}{}:
-	case <-ctx.Done():
-		return nil, because(ErrUnavailable, because(ErrOverloaded, ctx.Err()))
-	}
-	leave := sync.OnceFunc(func() { <-l.turns })
-	lapse := time.AfterFunc(longestTurn, leave)
-	return func() { lapse.Stop(); leave() }, nil
-}
+// What the calls of chains, claims, elections, listings and Once share. Each is an HTTP request, which a lane routes,
+// queues, hedges and retries as it does a proposal.
 
 // headerKey returns the key of the options, or else a random one. A header must be able to carry it.
 func headerKey(opts []ProposeOption) (string, error) {
@@ -48,56 +29,68 @@ func headerKey(opts []ProposeOption) (string, error) {
 	return cmp.Or(named.Key, rand.Text()), nil
 }
 
-// request takes a call of some feature to the nodes. It also reports whether that has failed in such a way that an attempt may still take effect.
-func request[Answer any](ctx context.Context, c *Client, feature string, wait time.Duration, ask func(context.Context, string) (Answer, string, error)) (none Answer, inDoubt bool, _ error) {
-	ctx, cancel := withDefaultTimeout(ctx)
-	defer cancel()
-	if wait == 0 {
-		makeRoom, err := c.lister.awaitTurn(ctx)
-		if err != nil {
-			return none, false, err
+// request takes a request to the nodes, one of which may hold it for wait. It also reports whether some copy that has not given the
+// answer may still take effect.
+func request[Answer any](ctx context.Context, l *lane, r *stream.Request, wait time.Duration) (none Answer, inDoubt bool, _ error) {
+	kind := stream.Propose
+	if r.Method == http.MethodGet {
+		kind = stream.Read
+	}
+	call := l.run(ctx, stream.Call{Kind: kind, Slot: r.Slot, Wait: wait, Web: r}, true)
+	switch {
+	case call.err != nil:
+		return none, call.doubts > 0, call.err
+	case call.reply.Web.Refusal != nil:
+		return none, call.doubts > 0, errorOf(call.reply.Web.Refusal)
+	}
+	return call.reply.Web.Answer.(Answer), call.doubts > 0, nil
+}
+
+// awaitNews asks until an answer is news, or wait is over. A request that a node holds is not hedged, and one that moves to another node no
+// longer waits. So unless the caller has just seen that there is no news, the first does not wait either, and gets past a frozen node at once.
+func awaitNews[Answer any](ctx context.Context, wait time.Duration, seen bool, isNews func(Answer) bool, ask func(context.Context, time.Duration) (Answer, error)) (Answer, error) {
+	if _, limited := ctx.Deadline(); !limited && wait > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, wait+DefaultTimeout)
+		defer cancel()
+	}
+	end, hold := time.Now().Add(wait), time.Duration(0)
+	if seen {
+		hold = min(wait, longPoll)
+	}
+	for pause := firstWaitPause; ; {
+		asked := time.Now()
+		answer, err := ask(ctx, hold)
+		if err != nil || isNews(answer) || !time.Now().Before(end) {
+			return answer, err
 		}
-		defer makeRoom()
-	}
-	var doubts doubts
-	answer, err := fetch(ctx, c, c.lister, wait, func(ctx context.Context, address string) (answer Answer, cluster string, err error) {
-		doubts.count(ctx, func(ctx context.Context) (string, error) {
-			answer, cluster, err = ask(ctx, address)
-			return cluster, err
-		})
-		return answer, cluster, err
-	})
-	if kind, refusal := problemIn(err); finalProblems[kind] != nil {
-		return answer, false, wordedError{finalProblems[kind], refusal}
-	} else if kind == "no-such-route" {
-		err = because(ErrInvalid, fmt.Errorf("that node or proxy has a release without %s; upgrade it", feature))
-	}
-	return answer, err != nil && doubts.Load() > 0, err
-}
-
-// doubts counts a call's attempts that may yet take effect: those that are under way, or were sent and neither answered nor rejected.
-type doubts struct{ atomic.Int32 }
-
-func (d *doubts) count(ctx context.Context, attempt func(context.Context) (cluster string, _ error)) {
-	d.Add(1)
-	var sent, answered atomic.Int32 // net/http sends a request with a key again if a kept connection breaks
-	cluster, err := attempt(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn:              func(httptrace.GotConnInfo) { sent.Add(1) },
-		GotFirstResponseByte: func() { answered.Add(1) },
-	}))
-	refusal, refused := errors.AsType[*stream.ListError](err)
-	if sent.Load() == 0 || (err == nil || refused && cluster != "" && refusal.IsRejection()) && answered.Load() == sent.Load() {
-		d.Add(-1)
+		if time.Since(asked) < hold/2 { // no node would hold it
+			sleep.For(ctx, min(pause, time.Until(end)))
+			pause = min(4*pause, longestWaitPause)
+		}
+		hold = max(min(time.Until(end), longPoll), 0)
 	}
 }
 
-// problemIn returns the name of the problem with which a node has refused a call for good, if one has.
-func problemIn(err error) (kind string, _ *stream.ListError) {
-	refusal, refused := errors.AsType[*stream.ListError](err)
-	if !refused || errors.Is(err, ErrUnavailable) {
-		return "", nil
+// errorOf returns the error for a node's final refusal.
+func errorOf(refusal *stream.ListError) error {
+	switch problem := refusal.Problem(); {
+	case finalProblems[problem] != nil:
+		return wordedError{finalProblems[problem], refusal}
+	case problem == "beyond-head":
+		return wordedError{because(ErrNotHead, ErrBeyondHead), refusal}
+	case problem == "no-such-route":
+		return because(ErrInvalid, errors.New("that node or proxy has a release without this call; upgrade it"))
+	case refusal.Status == http.StatusForbidden:
+		return because(ErrDenied, refusal)
 	}
-	return strings.TrimPrefix(refusal.Type, "urn:verdict:problem:"), refusal
+	return because(ErrInvalid, refusal)
+}
+
+// isFinalForAll reports whether an error holds for every copy of its request.
+func isFinalForAll(err error) bool {
+	refusal, refused := errors.AsType[*stream.ListError](err)
+	return refused && finalProblems[refusal.Problem()] != nil
 }
 
 // finalProblems hold for every attempt of a call.

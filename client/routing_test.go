@@ -11,6 +11,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -200,6 +201,16 @@ func TestAListingNeverComesFromAnotherCluster(t *testing.T) {
 	}
 }
 
+// reaching keeps a client from the addresses in the map.
+func reaching(addresses []string) client.Option {
+	return client.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+		if !slices.Contains(addresses, address) {
+			return nil, errors.New("no route to host")
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	})
+}
+
 // The proxy gives a listing less time than one node has for a page.
 func TestAListingAsksOtherNodesWhileTwoAreSilent(t *testing.T) {
 	t.Parallel()
@@ -216,13 +227,15 @@ func TestAListingAsksOtherNodesWhileTwoAreSilent(t *testing.T) {
 				<-r.Context().Done()
 				return
 			}
-			mostSilent.Store(max(mostSilent.Load(), silent.Load()))
+			if r.URL.Path == "/v1/decisions" {
+				mostSilent.Store(max(mostSilent.Load(), silent.Load()))
+			}
 			relay.ServeHTTP(w, r)
 		}))
 		t.Cleanup(front.Close)
 		fronts = append(fronts, front.Listener.Addr().String())
 	}
-	if _, err := connect(t, fronts).ListPage(within(t, patience), client.ListQuery{Prefix: slot}); err != nil {
+	if _, err := connect(t, fronts, reaching(fronts)).ListPage(within(t, patience), client.ListQuery{Prefix: slot}); err != nil {
 		t.Fatal(err)
 	}
 	if mostSilent.Load() != 2 {

@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math/rand/v2"
 	"net/http"
-	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
@@ -51,11 +52,17 @@ const (
 	feedHedge = 400 * time.Millisecond
 )
 
+// feeds keeps to one endpoint for as long as that gives them.
+type feeds struct {
+	stream.Feeds
+	endpoints []string
+	current   atomic.Uint32
+}
+
 // watch is a feed, over all its connections.
 type watch struct {
 	WatchQuery           // with the latest cursor
 	stuck      time.Time // since when it has been waiting, or zero
-	served     bool      // a node has begun it
 }
 
 var errSilentFeed = fmt.Errorf("it has sent nothing for %v", feedSilence)
@@ -84,10 +91,15 @@ func (c *Client) WatchBatches(ctx context.Context, q WatchQuery) iter.Seq2[[]Eve
 		ctx, stop := context.WithCancelCause(ctx)
 		defer stop(nil)
 		defer context.AfterFunc(c.open, func() { stop(ErrClosed) })()
-		l, q, unfit := c.lister, watch{WatchQuery: q}, 0 // so many endpoints in a row have no feed of this cluster
+		l, q, unfit := &c.feeds, watch{WatchQuery: q}, 0 // so many endpoints in a row have no feed of this cluster
 		deniers := map[string]int{}                      // since a feed last began
-		for turn, tried := l.current.Load(), 1; ; turn, tried = turn+1, tried+1 {
-			feed := c.openFeed(ctx, turn, q.WatchQuery)
+		for turn, tried, unreached := l.current.Load(), 1, 0; ; turn, tried = turn+1, tried+1 {
+			feed := c.openFeed(ctx, l.endpoints, turn, q.WatchQuery)
+			if _, refused := errors.AsType[*stream.ListError](feed.err); feed.err == nil || refused {
+				unreached = 0
+			} else if unreached++; unreached >= len(l.endpoints) {
+				feed = c.orFeedOfANode(ctx, feed, q.WatchQuery)
+			}
 			l.current.CompareAndSwap(turn, feed.turn)
 			address, err := feed.address, feed.follow(&q, yield)
 			if turn = feed.turn; err == nil {
@@ -95,14 +107,13 @@ func (c *Client) WatchBatches(ctx context.Context, q WatchQuery) iter.Seq2[[]Eve
 			}
 			if feed.err == nil {
 				clear(deniers)
-				q.served = true
 			}
 			refusal, refused := errors.AsType[*stream.ListError](err)
 			refused = refused && refusal.Status < http.StatusInternalServerError && refusal.Status != http.StatusTooManyRequests
 			if unfit++; !refused && !errors.Is(err, ErrWrongCluster) && !errors.Is(err, access.ErrUnnamed) || refused && refusal.Status == http.StatusUnauthorized {
 				unfit = 0
 			}
-			if q.served && (refused && !strings.HasPrefix(refusal.Type, "urn:verdict:") || errors.Is(err, access.ErrUnnamed)) {
+			if _, served := c.Identity(); served && (refused && refusal.Problem() == "" || errors.Is(err, access.ErrUnnamed)) {
 				unfit, refused = 0, false // a balancer's own answer may pass, as its 404 does once it has a route
 			}
 			switch {
@@ -111,7 +122,7 @@ func (c *Client) WatchBatches(ctx context.Context, q WatchQuery) iter.Seq2[[]Eve
 			case refused && l.isFinalDenial(refusal, deniers, address):
 				l.current.CompareAndSwap(turn, turn+1)
 				yield(nil, because(ErrDenied, err))
-			case refused && refusal.Type == "urn:verdict:problem:bad-request":
+			case refused && refusal.Problem() == "bad-request":
 				yield(nil, because(ErrInvalid, err))
 			case unfit == len(l.endpoints):
 				yield(nil, because(ErrInvalid, fmt.Errorf("%s: %w", address, err)))
@@ -137,8 +148,7 @@ type nodeFeed struct {
 
 // openFeed asks the endpoint whose turn it is, and the next ones while that is silent. It returns the first feed to begin,
 // or else the failure of the first endpoint. The caller must follow the result.
-func (c *Client) openFeed(ctx context.Context, turn uint32, q WatchQuery) (chosen *nodeFeed) {
-	endpoints := c.lister.endpoints
+func (c *Client) openFeed(ctx context.Context, endpoints []string, turn uint32, q WatchQuery) (chosen *nodeFeed) {
 	asked, answered := []*nodeFeed(nil), make(chan *nodeFeed, len(endpoints))
 	for chosen == nil || chosen.err != nil && chosen.turn != turn {
 		if next := turn + uint32(len(asked)); len(asked) < len(endpoints) {
@@ -147,7 +157,7 @@ func (c *Client) openFeed(ctx context.Context, turn uint32, q WatchQuery) (chose
 			asked = append(asked, feed)
 			go func() {
 				silence := time.AfterFunc(feedSilence, func() { stop(errSilentFeed) })
-				events, cluster, err := c.lister.Watch(ctx, feed.address, q)
+				events, cluster, err := c.feeds.Watch(ctx, feed.address, q)
 				silence.Stop()
 				feed.EventReader, feed.err = events, c.admit(access.Binding{Cluster: cluster}, err)
 				answered <- feed
@@ -164,6 +174,22 @@ func (c *Client) openFeed(ctx context.Context, turn uint32, q WatchQuery) (chose
 		}
 	}
 	return chosen
+}
+
+// orFeedOfANode returns the feed of some node of the map in place of one that has failed, if it gets one.
+func (c *Client) orFeedOfANode(ctx context.Context, failed *nodeFeed, q WatchQuery) *nodeFeed {
+	c.mu.Lock()
+	m := c.latest
+	c.mu.Unlock()
+	if m == nil || c.maxConnections == 0 {
+		return failed
+	}
+	feed := c.openFeed(ctx, []string{m.Nodes[rand.N(len(m.Nodes))].Address}, failed.turn, q)
+	if feed.err != nil {
+		feed, failed = failed, feed
+	}
+	failed.stop(nil)
+	return feed
 }
 
 // follow keeps the query's cursor up to date. It returns nil once yield has returned false.

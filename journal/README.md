@@ -114,6 +114,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [Storms of handshakes](handshake-storms.md) | HTTP/2 avoids them, where three designs had managed them; for HTTP/1.1 the kernel drops dials while requests queue for a processor at either end | A node that uses 80% of its core is nearly full. |
 | [Coming back from an outage](coming-back.md) | Reading the newest tables ahead cut the wait after a loss of power from 13.6 s to 6.8, and a start no longer waits for a compaction | Copying should give way to calls. |
 | [Waiting reads](waiting-reads.md) | A slot is polled once for all who wait for it, and many slots only while the node has room | To repeat a poll that was shed is harmless. |
+| [One way to the nodes](one-way-to-the-nodes.md) | The Go client's HTTP requests share the routing, windows and hedges of its proposals | A second path repeats every bug of the first. |
 
 ## Size
 

@@ -569,3 +569,10 @@ It now demands that the table is taken, and that its retired records cannot be r
 - **The ceilings** of 50% and 98% in `test/deadlines` are unchanged, and an impaired majority in `.ci/judged` still has none. No series of sound runs has been recorded from which to set tighter ones.
 
 None of this has had a second reader.
+## The Go client's requests
+
+Requests now [go the way of proposals](one-way-to-the-nodes.md), so a client pings its nodes and follows the map where it used to keep to one endpoint. The mock nodes of `client` and `proxy` therefore answer pings without counting them,
+and tests that watch one endpoint keep their client from the others. `TestAFirstRunTakesTwoRequestsAndADuplicateOrAReplayOne` counts the requests of `once` and beats, and no longer all. No limit has changed.
+`TestAListingOrAWatchIsDeniedOnlyIfMostNodesRefuseTheCredential` had three nodes give two denials in all, which was one node's, since each was asked twice. It now has one, two or all of five nodes deny for good. This has had no second reader.
+
+`TestTheMiddlewareRunsNothingWithoutVerdictAndStillGivesAResponseThatItCannotStore` demanded that a key stays at `409` after an outage, which was [the bug](bugs/withdrawals-were-given-up.md). It now demands the first response.

@@ -36,7 +36,7 @@ func pace(conn net.Conn, outcome stream.Outcome) {
 	r, err := http.ReadRequest(bufio.NewReader(conn))
 	if err != nil {
 		return
-	} else if r.URL.Path != stream.Path { // an end of a run, or a beat
+	} else if !stream.Requested(r) { // an end of a run, a beat, or a ping of their lanes
 		defer conn.Close()
 		_, _ = io.Copy(io.Discard, r.Body)
 		fmt.Fprintf(conn, "HTTP/1.0 %d\r\nVerdict-Cluster: %s\r\n\r\n"+`{"state":"succeeded","fence":1}`, map[string]int{"PUT": 201, "POST": 204}[r.Method], pacedCluster)

@@ -508,3 +508,10 @@ Found in release 0.2.0:
 - [Proofs left out runs and renewals, and did not say so](proofs-left-out-runs-and-renewals.md)
 - [A plain check missed three kinds of bug](the-ladder-missed-three-kinds.md)
 - [CI passed tests that had not run](ci-passed-what-had-not-run.md)
+- [The Go client's chains, claims and `once` lacked what proposals have](go-requests-had-a-path-of-their-own.md)
+- [A balancer's 404 ended terms, dropped results and left claims open](a-balancers-404-was-final.md)
+- [Idle watches kept out a client's appends and claims](idle-watches-kept-out-appends.md)
+- [The packages believed a revoked node while they waited](waits-believed-a-revoked-node.md)
+- [Python renewed a term that nobody was given](python-renewed-an-orphaned-term.md)
+- [Slow campaigns burnt terms and never led](slow-campaigns-burnt-terms.md)
+- [Node lost results while its event loop was busy](nodes-busy-loop-lost-results.md)

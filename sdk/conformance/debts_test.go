@@ -43,3 +43,12 @@ func TestNoErrorHoldsATermsToken(t *testing.T) {
 		}
 	})
 }
+
+func TestNodeRecordsAResultThoughItsEventLoopIsBlocked(t *testing.T) {
+	startCluster(t, local.Config{Nodes: 3}).runProgram(t, "node", `
+const client = new verdict.Client();
+const block = () => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 11_000);
+await client.once('job', '', () => (setImmediate(block), 'receipt'), {timeout: 60_000});
+await client.close();
+`)
+}

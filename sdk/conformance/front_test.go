@@ -25,6 +25,7 @@ type front struct {
 	meddler     atomic.Pointer[meddler]
 	unready     atomic.Bool // makes the first node fail its probes
 	servers     []*httptest.Server
+	proxies     []http.Handler
 
 	meddlesWithProbes atomic.Bool
 }
@@ -33,6 +34,11 @@ type front struct {
 type meddler func(node int, w http.ResponseWriter, r *http.Request) bool
 
 func (f *front) meddle(m meddler) { f.meddler.Store(&m) }
+
+// pass takes a request to a node, past the meddler.
+func (f *front) pass(node int, w http.ResponseWriter, r *http.Request) {
+	f.proxies[node].ServeHTTP(w, r)
+}
 
 // take returns the attempts since it was last called.
 func (f *front) take() (total int64) {
@@ -55,6 +61,7 @@ func (c *cluster) startFrontWith(t testing.TB, h2 *http.HTTP2Config, roundTrips 
 	for i, node := range c.Nodes {
 		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: node.Addr})
 		proxy.Transport, proxy.ErrorLog = &http.Transport{TLSClientConfig: c.Client.TLS.Clone(), ForceAttemptHTTP2: true}, quiet
+		f.proxies = append(f.proxies, proxy)
 		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if i < len(roundTrips) {
 				time.Sleep(roundTrips[i])
@@ -79,7 +86,7 @@ func (c *cluster) startFrontWith(t testing.TB, h2 *http.HTTP2Config, roundTrips 
 		t.Cleanup(server.Close)
 		f.servers, addresses = append(f.servers, server), append(addresses, server.Listener.Addr().String())
 	}
-	f.environment = []string{endpoints(addresses...), c.credential(token)}
+	f.environment = append([]string{endpoints(addresses...), c.credential(token)}, c.outOfReach()...)
 	return f
 }
 

@@ -45,7 +45,7 @@ func TestATermThatLapsesInASuspensionEndsOnWaking(t *testing.T) {
 
 func TestATermAndARunOutlastTheirClientsAppendsUnderARateLimit(t *testing.T) {
 	const lease = 5 * time.Second
-	c := startCluster(t, local.Config{Nodes: 3}, func(c *cluster) {
+	c := startCluster(alone{t}, local.Config{Nodes: 3}, func(c *cluster) {
 		for _, name := range clients {
 			_, err := c.authority.IssueClient(name, access.Rights{Propose: []string{""}, Rate: 20}, time.Now().Add(time.Hour))
 			must(t, err)

@@ -69,3 +69,21 @@ if not os.fork():
 assert os.wait()[1] == 0
 `)
 }
+
+func TestPythonRenewsNoTermThatItsCallerNeverGot(t *testing.T) {
+	startCluster(t, local.Config{Nodes: 3}).runProgram(t, "python", `
+from verdict._threads import Latch
+wait = Latch.wait
+def interrupted(latch):
+    Latch.wait = wait
+    wait(latch)
+    raise KeyboardInterrupt
+with verdict.Client() as client:
+    client.election("shard").leader()
+    Latch.wait = interrupted
+    try:
+        raise SystemExit(f"it gave {client.election('shard').campaign('first', lease=2)}")
+    except KeyboardInterrupt:
+        assert client.election("shard").campaign("second", lease=10, timeout=30).number > 1
+`)
+}

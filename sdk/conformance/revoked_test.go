@@ -139,3 +139,33 @@ func TestEveryFormOfAnEmptyListOfRevocationsIsAccepted(t *testing.T) {
 		forEach(t, clients, func(t *testing.T, name string) { c.driver(t, name, setting).read(name).is(t, "Undecided") })
 	}
 }
+
+func TestAWaitTakesNoAnswerFromANodeThatWasRevokedMeanwhile(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	stolen, err := tls.LoadX509KeyPair(c.file("node-n0.pem"), c.file("node-n0.pem"))
+	must(t, err)
+	authority, err := os.ReadFile(c.file("ca.pem"))
+	must(t, err)
+	forEach(t, packages, func(t *testing.T, name string) {
+		setting, accessFile := trusting(t, "revoked: []\n", authority)
+		f := c.startFront(t) // which has that certificate
+		var held atomic.Int64
+		revoked := make(chan struct{})
+		f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+			if !r.URL.Query().Has("wait") {
+				return false
+			}
+			held.Add(1)
+			<-revoked
+			return answerWith(200, "application/octet-stream", "forged")(node, w, r)
+		})
+		wait := c.driver(t, name, append(f.environment, setting)...).begin("wait", 15*time.Second, name)
+		eventually(t, "two nodes hold the wait", func() bool { return held.Load() >= 2 || len(wait.results) > 0 })
+		err := os.WriteFile(accessFile, fmt.Appendf(nil, "revoked: [%q]\n", stolen.Leaf.SerialNumber.Text(16)), 0o600)
+		time.Sleep(1500 * time.Millisecond) // the files are read once a second
+		close(revoked)
+		if must(t, err); wait.result().kind() == "value" {
+			t.Error("the answer was believed")
+		}
+	})
+}

@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"context"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -92,7 +91,7 @@ func ParseChainCall(method, name, rawQuery string) (ChainCall, error) {
 	return c, nil
 }
 
-func (c ChainCall) target() string {
+func (c ChainCall) target(wait time.Duration) string {
 	query := url.Values{}
 	if c.Number != nil {
 		query.Set(chainOps[c.Op].number, strconv.FormatUint(*c.Number, 10))
@@ -100,8 +99,8 @@ func (c ChainCall) target() string {
 	if c.Limit > 0 {
 		query.Set("limit", strconv.Itoa(c.Limit))
 	}
-	if c.Wait > 0 {
-		query.Set("wait", c.Wait.String())
+	if wait > 0 {
+		query.Set("wait", wait.String())
 	}
 	return targetOf(ChainsPath, c.Chain, query)
 }
@@ -190,30 +189,11 @@ func decodeChainAnswer(op ChainOp, body []byte) (a ChainAnswer, ok bool) {
 	return a, a.Number > 0 || op == ChainRead && j.Entries != nil
 }
 
-// CallChain is [Lister.Fetch] for a chain.
-func (l Lister) CallChain(ctx context.Context, address string, c ChainCall) (answer ChainAnswer, cluster string, err error) {
-	if l.header = restating(c.Chain); c.Op == ChainAppend {
-		l.header.Set("Idempotency-Key", c.Key)
+// Request returns the call's request, whose answer is a [ChainAnswer].
+func (c ChainCall) Request() *Request {
+	r := &Request{Method: chainOps[c.Op].method, Target: c.target, Header: restating(c.Chain), Body: c.Value, Slot: c.Chain}
+	if r.Decode = func(_ int, body []byte) (any, bool) { return decodeChainAnswer(c.Op, body) }; c.Op == ChainAppend {
+		r.Header.Set("Idempotency-Key", c.Key)
 	}
-	cluster, err = l.exchange(ctx, chainOps[c.Op].method, address, c.target(), c.Value, func(_ int, body []byte) (ok bool) {
-		answer, ok = decodeChainAnswer(c.Op, body)
-		return ok
-	})
-	return answer, cluster, err
-}
-
-// maxIdleConns is how many callers of chains can be at work at once, without a new connection for each call.
-const maxIdleConns = 1024
-
-// isAnswer reports whether any other node would have said the same, so that the connection is worth keeping.
-func isAnswer(request *http.Request, response *http.Response) bool {
-	final := []int{http.StatusNotFound, http.StatusConflict, http.StatusGone, http.StatusUnprocessableEntity}
-	named := strings.HasPrefix(request.URL.Path, ChainsPath) || strings.HasPrefix(request.URL.Path, LeadersPath) || strings.HasPrefix(request.URL.Path, ClaimsPath) ||
-		strings.HasPrefix(request.URL.Path, OncePath) && response.StatusCode != http.StatusNotFound
-	return response.StatusCode/100 == 2 || named && slices.Contains(final, response.StatusCode)
-}
-
-// IsRejection reports whether a node's refusal says that the request has changed nothing, and never will.
-func (e *ListError) IsRejection() bool {
-	return e.Status >= http.StatusBadRequest && e.Status < http.StatusTooManyRequests || strings.HasSuffix(e.Type, ":not-begun")
+	return r
 }

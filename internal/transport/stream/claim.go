@@ -1,10 +1,10 @@
 package stream
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/claim"
@@ -44,17 +44,18 @@ type ClaimAnswer struct {
 	Owner string `json:"owner"`
 }
 
-// CallClaim is [Lister.Fetch] for a claim.
-func (l Lister) CallClaim(ctx context.Context, address string, c ClaimCall) (answer ClaimAnswer, cluster string, err error) {
-	method, target, body := http.MethodPost, ClaimsPath, []byte(nil)
+// Request returns the call's request, whose answer is a [ClaimAnswer]. Rivals for the same names go to the same node.
+func (c ClaimCall) Request() *Request {
+	r := &Request{Slot: slices.Min(c.Names), Decode: func(status int, body []byte) (any, bool) {
+		var answer ClaimAnswer
+		ok := json.Unmarshal(body, &answer) == nil && answer.Owner != "" && answer.Won == (status == http.StatusCreated)
+		return answer, ok
+	}}
 	if c.Owner == "" {
-		method, target, l.header = http.MethodGet, targetOf(ClaimsPath+"/", c.Names[0], nil), restating(c.Names[0])
+		r.Method, r.Target, r.Header = http.MethodGet, at(targetOf(ClaimsPath+"/", c.Names[0], nil)), restating(c.Names[0])
 	} else {
-		l.header = http.Header{"Idempotency-Key": {c.Key}}
-		body, _ = json.Marshal(c) // strings always encode
+		body, _ := json.Marshal(c) // strings always encode
+		r.Method, r.Target, r.Header, r.Body = http.MethodPost, at(ClaimsPath), http.Header{"Idempotency-Key": {c.Key}}, string(body)
 	}
-	cluster, err = l.exchange(ctx, method, address, target, string(body), func(status int, body []byte) bool {
-		return json.Unmarshal(body, &answer) == nil && answer.Owner != "" && answer.Won == (status == http.StatusCreated)
-	})
-	return answer, cluster, err
+	return r
 }

@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -82,7 +81,8 @@ func CutHeartbeat(text string) (id string, number uint64, ok bool) {
 	return id, number, ok && IsToken(id)
 }
 
-// Beat is [Lister.Fetch] for a heartbeat.
-func (l Lister) Beat(ctx context.Context, address, id string, held Numbers) (cluster string, _ error) {
-	return l.exchange(ctx, http.MethodPost, address, HeartbeatsPath+id, held.String(), func(status int, _ []byte) bool { return status == http.StatusNoContent })
+// Beat returns the request of a beat, whose answer is an empty struct.
+func Beat(id string, held Numbers) *Request {
+	return &Request{Method: http.MethodPost, Target: at(HeartbeatsPath + id), Body: held.String(), Slot: id,
+		Decode: func(status int, _ []byte) (any, bool) { return struct{}{}, status == http.StatusNoContent }}
 }

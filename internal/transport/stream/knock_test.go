@@ -46,11 +46,10 @@ func TestTheDialsOfARequestThatWasGivenUpAreFewAndEnd(t *testing.T) {
 				return near, nil
 			}}
 			d.TLS = new(tls.Config)
-			lister := d.Lister()
-			defer lister.Close()
+			feeds := d.Feeds()
 			ctx, cancel := context.WithTimeout(t.Context(), 2100*time.Millisecond)
 			defer cancel()
-			if _, _, err := lister.Watch(ctx, "node:1", WatchQuery{}); err == nil || sockets.Load() == 0 || sockets.Load() > 3 {
+			if _, _, err := feeds.Watch(ctx, "node:1", WatchQuery{}); err == nil || sockets.Load() == 0 || sockets.Load() > 3 {
 				t.Errorf("%s: the request ended with %d sockets open, and the error %v", name, sockets.Load(), err)
 			}
 			if time.Sleep(10 * time.Second); sockets.Load() > 0 {

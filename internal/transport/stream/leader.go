@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +13,8 @@ import (
 	"time"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/verdict-project/verdict/internal/core/chain"
 )
 
 // The calls of an election in HTTP, for both ends.
@@ -123,8 +124,8 @@ func isHolder(text string) bool {
 	return text != "" && len(text) <= maxHolder && utf8.ValidString(text) && !strings.ContainsFunc(text, unicode.IsControl)
 }
 
-func (c LeaderCall) target() string {
-	all := map[string]any{"holder": c.Holder, "lease": c.Lease, "token": c.Token, "wait": c.Wait, "term": c.Term, "held": c.Held}
+func (c LeaderCall) target(wait time.Duration) string {
+	all := map[string]any{"holder": c.Holder, "lease": c.Lease, "token": c.Token, "wait": wait, "term": c.Term, "held": c.Held}
 	query := url.Values{}
 	for _, parameter := range LeaderParameters[c.Op] {
 		query.Set(parameter, fmt.Sprint(all[parameter]))
@@ -139,14 +140,16 @@ type LeaderAnswer struct {
 	Token string `json:"token,omitzero"`
 }
 
-// CallLeader is [Lister.Fetch] for an election.
-func (l Lister) CallLeader(ctx context.Context, address string, c LeaderCall) (answer LeaderAnswer, cluster string, err error) {
-	if l.header = restating(c.Name); c.Op == LeaderRenew {
-		l.header.Set("Idempotency-Key", c.Token) // which tells a balancer that it may be sent on a shared connection
-	}
-	cluster, err = l.exchange(ctx, string(c.Op), address, c.target(), "", func(_ int, body []byte) bool {
+// Request returns the call's request, whose answer is a [LeaderAnswer].
+func (c LeaderCall) Request() *Request {
+	r := &Request{Method: string(c.Op), Target: c.target, Header: restating(c.Name), Slot: chain.Terms(c.Name), Decode: func(_ int, body []byte) (any, bool) {
+		var answer LeaderAnswer
 		var has struct{ Held *bool }
-		return json.Unmarshal(body, &answer) == nil && json.Unmarshal(body, &has) == nil && has.Held != nil
-	})
-	return answer, cluster, err
+		ok := json.Unmarshal(body, &answer) == nil && json.Unmarshal(body, &has) == nil && has.Held != nil
+		return answer, ok
+	}}
+	if c.Op == LeaderRenew {
+		r.Header.Set("Idempotency-Key", c.Token) // which tells a balancer that it may be sent on a shared connection
+	}
+	return r
 }

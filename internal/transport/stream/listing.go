@@ -1,19 +1,12 @@
 package stream
 
 import (
-	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"maps"
-	"net"
 	"net/http"
-	"net/http/httptrace"
 	"net/url"
 	"strconv"
-	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -28,8 +21,6 @@ const (
 	ListPath = "/v1/decisions"
 	// MaxListLimit is the most decisions that a page holds.
 	MaxListLimit = 1000
-
-	maxPageBytes = 8 << 20
 )
 
 // ListQuery asks for one page of a listing.
@@ -174,139 +165,10 @@ func (j *listedJSON) listed() Listed {
 	return d
 }
 
-// ListError is an HTTP server's refusal to give a page.
-type ListError struct {
-	Status int    `json:"status"`
-	Type   string `json:"type"`
-	Detail string `json:"detail"`
-}
-
-func (e *ListError) Error() string { return e.Detail }
-
-// Lister fetches pages and opens feeds. It keeps a connection only after a page. Behind a load balancer, one that was
-// kept after a refusal, or after a feed, would take each retry to the same node.
-type Lister struct {
-	dialer Dialer
-	web    *http.Client
-	header http.Header // more for each request
-}
-
-// Lister returns a Lister that reaches nodes as d does.
-func (d Dialer) Lister() Lister {
-	return Lister{dialer: d, web: &http.Client{Transport: d.transport("http/1.1", ALPN), CheckRedirect: noRedirect}}
-}
-
-// transport offers those protocols in TLS.
-func (d Dialer) transport(protocols ...string) *http.Transport {
-	transport := &http.Transport{DialContext: d.connect, ForceAttemptHTTP2: protocols[0] == "h2", IdleConnTimeout: MaxWait, MaxIdleConnsPerHost: maxIdleConns}
-	transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		tcp, err := d.connect(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-		defer cancel()
-		config := d.TLSFor(address) // only a dialer with TLS has https in its URLs
-		config.NextProtos = protocols
-		link := tls.Client(tcp, config)
-		if err := link.HandshakeContext(ctx); err != nil {
-			tcp.Close()
-			return nil, err
-		}
-		return link, nil
-	}
-	return transport
-}
-
-// Close closes the connections that are not in use.
-func (l Lister) Close() { l.web.CloseIdleConnections() }
-
-func (l Lister) send(ctx context.Context, method, url, body string) (*http.Response, error) {
-	var conn net.Conn
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { conn = got.Conn }})
-	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
-	if err != nil {
-		return nil, errors.Unwrap(err) // the whole would quote the URL
-	}
-	maps.Copy(request.Header, l.header)
-	authorize(request, l.dialer.token())
-	if l.dialer.Cluster != "" {
-		request.Header.Set(clusterHeader, l.dialer.Cluster)
-	}
-	request.Close = request.URL.Path == WatchPath
-	response, err := l.dialer.send(l.web, request)
-	if err == nil && response.ProtoMajor == 1 && !isAnswer(request, response) {
-		response.Body = lastBody{response.Body, conn}
-	} else if err == nil && l.dialer.Recheck != nil && response.TLS != nil {
-		response.Body = &recheckedBody{response.Body, l.dialer.recheckerOf(*response.TLS)}
-	}
-	return response, err
-}
-
-// recheckedBody gives no more of a feed once its node's certificate has been revoked.
-type recheckedBody struct {
-	io.ReadCloser
-	rechecker
-}
-
-func (b *recheckedBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
-	if err := b.checkIfDue(); err != nil {
-		return 0, err
-	}
-	return n, err
-}
-
-// lastBody closes its connection with it.
-type lastBody struct {
-	io.ReadCloser
-	conn net.Conn
-}
-
-func (b lastBody) Close() error { return errors.Join(b.conn.Close(), b.ReadCloser.Close()) }
-
-// do is send, and allows for a credential that has just been renewed.
-func (l Lister) do(ctx context.Context, method, url, body string) (*http.Response, error) {
-	response, err := l.send(ctx, method, url, body)
-	if err == nil && response.StatusCode == http.StatusUnauthorized {
-		response.Body.Close()
-		l.Close() // a kept connection may have shown a certificate that has been renewed since
-		response, err = l.send(ctx, method, url, body)
-	}
-	if earlier, renewed := l.dialer.beforeRenewal(); renewed && err == nil && response.StatusCode == http.StatusUnauthorized {
-		response.Body.Close()
-		response, err = Lister{earlier, l.web, l.header}.send(ctx, method, url, body)
-	}
-	return response, err
-}
-
-// Fetch asks the node at address for a page, once. It also returns the id of the cluster that gave
-// the page or refused it, which is empty if the answer names none.
-func (l Lister) Fetch(ctx context.Context, address string, q ListQuery) (page ListPage, cluster string, err error) {
-	cluster, err = l.exchange(ctx, http.MethodGet, address, ListPath+"?"+q.encode(), "", func(status int, body []byte) (ok bool) {
-		page, ok = decodePage(body)
-		return ok && status == http.StatusOK
-	})
-	return page, cluster, err
-}
-
-// exchange makes one request. Any answer but a success that decode accepts is a [ListError].
-func (l Lister) exchange(ctx context.Context, method, address, target, body string, decode func(status int, body []byte) bool) (cluster string, _ error) {
-	response, err := l.do(ctx, method, l.dialer.URL(address, target), body)
-	if err != nil {
-		return "", err
-	}
-	defer response.Body.Close()
-	answer, err := io.ReadAll(io.LimitReader(response.Body, maxPageBytes))
-	if err != nil {
-		return "", err
-	}
-	refusal := &ListError{Detail: response.Status + ", and no answer that a node would give; check the endpoints and any proxy"}
-	if cluster = response.Header.Get(clusterHeader); response.StatusCode/100 != 2 {
-		_ = json.Unmarshal(answer, refusal) // a proxy's page has no detail
-	} else if decode(response.StatusCode, answer) {
-		return cluster, nil
-	}
-	refusal.Status = response.StatusCode
-	return cluster, refusal
+// Request returns the request for a page, whose answer is a [ListPage].
+func (q ListQuery) Request() *Request {
+	return &Request{Method: http.MethodGet, Target: at(ListPath + "?" + q.encode()), Slot: q.Prefix, Decode: func(status int, body []byte) (any, bool) {
+		page, ok := decodePage(body)
+		return page, ok && status == http.StatusOK
+	}}
 }

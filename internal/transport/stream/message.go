@@ -4,7 +4,7 @@
 // A stream begins as an HTTP/1.1 request to switch protocols, so it shares the
 // node's port and passes through proxies as a WebSocket does. From then on each
 // side writes frames: a length, and one Call or Reply. Where a proxy drops the
-// Upgrade header, each call is posted by itself instead (post.go).
+// Upgrade header, each call is posted by itself instead (post.go), as is every Request.
 package stream
 
 import (
@@ -52,6 +52,8 @@ type Call struct {
 	Trace   *Trace // nil for most calls
 	// Batched says that others are about to follow, and should share its packet. It is not sent.
 	Batched bool
+	// Web, unless nil, is sent in place of a frame. Of the other fields only ID, Wait and Timeout then reach the node.
+	Web *Request
 }
 
 // Trace is how a caller names a call, for a node's log of slow calls. Neither field may have over MaxTraceID bytes.
@@ -75,6 +77,7 @@ const (
 	Conflict
 	Sealed
 	Retired
+	Cancelled // a Poster's own reply to a Request that was cancelled, which is no sign of the node
 )
 
 // Reply is a node's answer to one call.
@@ -84,6 +87,8 @@ type Reply struct {
 	Value   string
 	// MapVersion lets a client see that its map is stale, without polling.
 	MapVersion uint32
+	// Web is for a call that has one, unless nothing has come back.
+	Web *Response
 }
 
 func (c Call) paired() bool  { return c.Kind != Cancel }

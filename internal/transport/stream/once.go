@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -133,7 +132,8 @@ func CutRun(run string) (slot int, token string, ok bool) {
 	return int(n), token, err == nil && IsToken(token)
 }
 
-func (c OnceCall) target() string {
+func (c OnceCall) target(wait time.Duration) string {
+	c.Wait = wait
 	query, fields := url.Values{}, c.fields()
 	for _, parameter := range OnceParameters[c.Op] {
 		switch field := fields[parameter].(type) {
@@ -208,20 +208,22 @@ func (a OnceAnswer) ForJSON() any {
 	return onceJSON{a, ChainEntry{Value: a.Value}.json()}
 }
 
-// CallOnce is [Lister.Fetch] for a call of once.
-func (l Lister) CallOnce(ctx context.Context, address string, c OnceCall) (answer OnceAnswer, cluster string, err error) {
-	if l.header = restating(c.Name); c.Op == OnceEnd {
-		l.header.Set("Idempotency-Key", c.Run) // which tells a balancer that it may be sent on a shared connection
+// Request returns the call's request, whose answer is a [OnceAnswer].
+func (c OnceCall) Request() *Request {
+	r := &Request{Method: string(c.Op), Target: c.target, Header: restating(c.Name), Body: c.Body, Slot: once.Slot(c.Name, 0), Decode: c.Op.decode}
+	if c.Op == OnceEnd {
+		r.Header.Set("Idempotency-Key", c.Run) // which tells a balancer that it may be sent on a shared connection
 	}
-	cluster, err = l.exchange(ctx, string(c.Op), address, c.target(), c.Body, func(status int, body []byte) bool {
-		var j onceJSON
-		if c.Op == OnceWithdraw || json.Unmarshal(body, &j) != nil {
-			return c.Op == OnceWithdraw && status == http.StatusNoContent
-		}
-		answer = j.OnceAnswer
-		answer.Won, answer.Value = status == http.StatusCreated, j.entry().Value
-		known := answer.State == OnceClaimed && answer.Run != "" || answer.State == OnceUnfinished || slices.Contains(slices.Collect(maps.Values(OnceStates)), answer.State)
-		return known && answer.Fence > 0
-	})
-	return answer, cluster, err
+	return r
+}
+
+func (op OnceOp) decode(status int, body []byte) (any, bool) {
+	var j onceJSON
+	if op == OnceWithdraw || json.Unmarshal(body, &j) != nil {
+		return OnceAnswer{}, op == OnceWithdraw && status == http.StatusNoContent
+	}
+	answer := j.OnceAnswer
+	answer.Won, answer.Value = status == http.StatusCreated, j.entry().Value
+	known := answer.State == OnceClaimed && answer.Run != "" || answer.State == OnceUnfinished || slices.Contains(slices.Collect(maps.Values(OnceStates)), answer.State)
+	return answer, known && answer.Fence > 0
 }

@@ -23,7 +23,7 @@ func TestAnOpenFeedEndsOnceItsNodeIsRevoked(t *testing.T) {
 	var d Dialer
 	var revoked error
 	d.TLS, d.Recheck = node.Client().Transport.(*http.Transport).TLSClientConfig, func(tls.ConnectionState) error { return revoked }
-	feed, _, err := d.Lister().Watch(t.Context(), node.Listener.Addr().String(), WatchQuery{})
+	feed, _, err := d.Feeds().Watch(t.Context(), node.Listener.Addr().String(), WatchQuery{})
 	revoked = errors.New("revoked")
 	for since, overdue := time.Now(), false; err == nil && !overdue; {
 		overdue = time.Since(since) > 3*access.RecheckPeriod

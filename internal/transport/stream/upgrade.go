@@ -11,7 +11,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/url"
 	"sync"
 	"time"
 
@@ -74,9 +73,18 @@ func (d Dialer) connect(ctx context.Context, network, address string) (_ net.Con
 // Dial opens a stream to the node at address. It also returns the node's cluster, even with a refusal if that names
 // one, and the identity that the node takes the client for. The context limits only the opening.
 func (d Dialer) Dial(ctx context.Context, address string) (Caller, access.Binding, error) {
-	conn, named, err := d.dialOnce(ctx, address)
+	return d.withEitherToken(func(d Dialer) (Caller, access.Binding, error) { return d.dialOnce(ctx, address) })
+}
+
+// DialWeb is Dial for a [Caller] that takes calls with a [Request].
+func (d Dialer) DialWeb(ctx context.Context, address string) (Caller, access.Binding, error) {
+	return d.withEitherToken(func(d Dialer) (Caller, access.Binding, error) { return d.dialPoster(ctx, address, true) })
+}
+
+func (d Dialer) withEitherToken(dial func(Dialer) (Caller, access.Binding, error)) (Caller, access.Binding, error) {
+	conn, named, err := dial(d)
 	if earlier, renewed := d.beforeRenewal(); renewed && errors.Is(err, ErrDenied) {
-		if conn, named, err := earlier.dialOnce(ctx, address); !errors.Is(err, ErrDenied) {
+		if conn, named, err := dial(earlier); !errors.Is(err, ErrDenied) {
 			return conn, named, err
 		}
 	}
@@ -94,11 +102,11 @@ func (d Dialer) dialOnce(ctx context.Context, address string) (Caller, access.Bi
 	if !errors.Is(err, errNoUpgrade) {
 		return conn, bindingIn(header), err
 	}
-	poster, postErr := d.dialPoster(ctx, address)
+	poster, named, postErr := d.dialPoster(ctx, address, false)
 	if postErr != nil {
 		return nil, bindingIn(header), fmt.Errorf("%w, and a plain POST failed too: %w", err, postErr)
 	}
-	return poster, poster.binding, nil
+	return poster, named, nil
 }
 
 func bindingIn(answer http.Header) access.Binding {
@@ -170,20 +178,26 @@ func (r *rechecker) checkIfDue() error {
 	return nil
 }
 
-// send makes an HTTP request. It takes no answer over a kept connection whose node has been revoked since.
-// Its error does not quote the URL, which may hold the token of a run or a term.
-func (d Dialer) send(web *http.Client, request *http.Request) (*http.Response, error) {
-	response, err := web.Do(request)
-	if quoting, ok := errors.AsType[*url.Error](err); ok {
-		return nil, quoting.Err
-	}
-	if err == nil && d.Recheck != nil && response.TLS != nil {
-		if err := d.Recheck(*response.TLS); err != nil {
-			defer web.CloseIdleConnections()
-			return nil, errors.Join(err, response.Body.Close())
+// transport offers those protocols in TLS.
+func (d Dialer) transport(protocols ...string) *http.Transport {
+	transport := &http.Transport{DialContext: d.connect, ForceAttemptHTTP2: protocols[0] == "h2", DisableCompression: true}
+	transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		tcp, err := d.connect(ctx, network, address)
+		if err != nil {
+			return nil, err
 		}
+		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		defer cancel()
+		config := d.TLSFor(address) // only a dialer with TLS has https in its URLs
+		config.NextProtos = protocols
+		link := tls.Client(tcp, config)
+		if err := link.HandshakeContext(ctx); err != nil {
+			tcp.Close()
+			return nil, err
+		}
+		return link, nil
 	}
-	return response, err
+	return transport
 }
 
 // dialRepeatedly starts a brief new dial in every redialGap, without ending the first one, and returns the first
@@ -250,7 +264,8 @@ func (d Dialer) upgrade(link net.Conn, reader *bufio.Reader, address string) (ht
 	case response.StatusCode == http.StatusSwitchingProtocols && response.Header.Get("Upgrade") == Protocol:
 		return response.Header, nil
 	case response.StatusCode == http.StatusUnauthorized, response.StatusCode == http.StatusTooManyRequests, response.StatusCode >= http.StatusBadGateway:
-		return response.Header, refusal(response) // which says nothing about Upgrade
+		body, _ := io.ReadAll(io.LimitReader(response.Body, maxProblemBytes))
+		return response.Header, refusal(response, body) // which says nothing about Upgrade
 	}
 	return response.Header, fmt.Errorf("%w (%s)", errNoUpgrade, response.Status)
 }
@@ -269,9 +284,9 @@ func authorize(request *http.Request, token string) {
 }
 
 // refusal returns the error of an unexpected response.
-func refusal(response *http.Response) error {
+func refusal(response *http.Response, body []byte) error {
 	problem := struct{ Detail string }{}
-	_ = json.NewDecoder(io.LimitReader(response.Body, maxProblemBytes)).Decode(&problem) // a proxy's page has no detail
+	_ = json.Unmarshal(body, &problem) // a proxy's page has no detail
 	if response.StatusCode == http.StatusUnauthorized {
 		return fmt.Errorf("%w: %s", ErrDenied, cmp.Or(problem.Detail, response.Status))
 	}

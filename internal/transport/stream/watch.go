@@ -229,7 +229,7 @@ func (e *Event) UnmarshalJSON(b []byte) error {
 }
 
 // Watch opens a feed at the node at address, once. It lasts until ctx ends. The other results are those of Fetch.
-func (l Lister) Watch(ctx context.Context, address string, q WatchQuery) (_ *EventReader, cluster string, _ error) {
+func (f Feeds) Watch(ctx context.Context, address string, q WatchQuery) (_ *EventReader, cluster string, _ error) {
 	values := url.Values{"prefix": {q.Prefix}}
 	if q.FromNow {
 		values.Set("from", "now")
@@ -237,7 +237,7 @@ func (l Lister) Watch(ctx context.Context, address string, q WatchQuery) (_ *Eve
 	if q.Whole {
 		values.Set("whole", "true")
 	}
-	response, err := l.do(ctx, http.MethodPost, l.dialer.URL(address, WatchPath+"?"+values.Encode()), q.Cursor)
+	response, err := f.post(ctx, f.dialer.URL(address, WatchPath+"?"+values.Encode()), q.Cursor)
 	if err != nil {
 		return nil, "", err
 	}

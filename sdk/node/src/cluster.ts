@@ -50,10 +50,16 @@ export interface Problem {
   detail: string;
 }
 
+/** The token holds no term. */
+export class DeposedError extends InvalidError {
+  override name = 'InvalidError';
+}
+
 /** Returns the error for a problem. Only UnavailableError is worth a retry. */
 export function errorOf({type, status, detail}: Problem): VerdictError {
   if (type === 'urn:verdict:problem:conflicting-decisions') return new ConflictError(detail);
   if (type === 'urn:verdict:problem:beyond-head') return new BeyondHeadError(detail); // which says nothing of the other attempts
+  if (type === 'urn:verdict:problem:deposed') return new DeposedError(detail);
   const Gone = GONE.get(type);
   if (Gone) return new Gone(detail);
   if (status >= 500 || status === 408 || status === 429) return new UnavailableError(detail);
@@ -116,11 +122,6 @@ class Pace {
     const slow = performance.now() < this.#slowUntil ? Math.min(unusual, 2 * this.#slowest) : 0;
     return Math.min(Math.max(MIN_HEDGE_DELAY, 2 * sorted[Math.floor(sorted.length * 0.9)]!), Math.max(patience, slow));
   }
-}
-
-/** A balancer's own answer, such as 404 while it has no route, may pass. A wait goes on, and so does a watch that has been served. */
-function outlastsRoutes({path, preferred, wait, beginsWait}: Request): boolean {
-  return Boolean(path.startsWith(WATCH_PATH) ? preferred : wait || beginsWait);
 }
 
 export class Cluster {
@@ -211,8 +212,6 @@ interface Attempt {
 class Call {
   readonly #open = new Set<Attempt>();
   readonly #tried = new Map<Node, number>();
-  /** Those that have rejected it without naming a cluster. */
-  readonly #unnamed = new Set<Node>();
   /** By token: the nodes that do not know it. */
   readonly #strangers = new Map<string, Set<Node>>();
   /** By token. */
@@ -241,10 +240,11 @@ class Call {
 
   start(): void {
     this.limit.signal?.addEventListener('abort', this.#step);
-    if (this.request.method === 'POST' || this.request.path.startsWith(LIST_PATH)) {
+    const {method, path, wait, preferred, beginsWait} = this.request;
+    if ((method === 'POST' && !wait) || path.startsWith(LIST_PATH)) { // what a node holds would keep its place from the others
       this.#due = Infinity;
       this.cluster.batches.join(this.#begin, this.request.wasRefused);
-    } else if (this.request.beginsWait) { // for half of its time at most
+    } else if (beginsWait || (path.startsWith(WATCH_PATH) && !preferred)) { // for half of its time at most
       this.#due = (this.#began + this.limit.deadline) / 2;
       this.cluster.waits.join(this.#begin);
     }
@@ -314,7 +314,8 @@ class Call {
   #ended(attempt: Attempt, response: Response | undefined): void {
     if (this.#done) return;
     this.#open.delete(attempt);
-    if (!response || (response.cluster && response.cluster !== this.cluster.settings.cluster)) {
+    this.cluster.settings.credentials?.reloadIfDue();
+    if (!response || attempt.node.mayBeRevoked() || (response.cluster && response.cluster !== this.cluster.settings.cluster)) {
       if (response?.status === 421) this.request.inDoubt--;
       this.#due = this.#free = 0;
       return this.#stepSoon();
@@ -331,7 +332,7 @@ class Call {
       return this.#answered(attempt, problem ? undefined : response);
     }
     const error = isAnswer ? new UnavailableError(`${attempt.node.address}: ${UNNAMED}`) : errorOf(problem);
-    if (error instanceof ConflictError) return this.#finish(error);
+    if (error instanceof ConflictError && response.cluster) return this.#finish(error);
     if (problem?.type === 'urn:verdict:problem:no-such-route' && [ONCE_PATH, BEAT_PATH].some(route => this.request.path.startsWith(route))) {
       this.request.inDoubt--;
       this.#refused(new UnavailableError(`${attempt.node.address} has a release that does not serve once; upgrade it`), attempt.node);
@@ -343,9 +344,8 @@ class Call {
       this.request.inDoubt--;
       if (error instanceof DeniedError) this.#denied(error, response.status, attempt);
       else this.#rejection = error;
-    } else { // a proxy may say anything about an answer that it has lost, and another endpoint may serve the call
+    } else { // only Verdict's own answer is final: a balancer says 404 while it has no route, and anything about an answer that it has lost
       this.#refused(new UnavailableError(`${attempt.node.address}: ${error.message}`), attempt.node);
-      if (this.cluster.hasNoNodeBut(this.#unnamed.add(attempt.node)) && !outlastsRoutes(this.request)) this.#rejection = error;
     }
     this.#stepSoon();
   }

@@ -2,7 +2,7 @@
 import {setTimeout as sleep} from 'node:timers/promises';
 
 import {type CallOptions, limitOf, namedRequest, nameOf} from './client.js';
-import {type Cluster, holding, type Limit, NOT_VERDICT} from './cluster.js';
+import {type Cluster, DeposedError, holding, type Limit, NOT_VERDICT} from './cluster.js';
 import {InvalidError, UnavailableError} from './errors.js';
 import {drawKeys} from './keys.js';
 import type {Request} from './node.js';
@@ -12,7 +12,8 @@ import {leaseTime} from './terms.js';
 const POLL = 2000;
 // These are shares of the lease, from when the last answered request was sent.
 const RENEW_AFTER = 0.2;
-const ATTEMPT_LASTS = 0.6;
+const LATEST_WIN = 0.4;
+const LATEST_RENEWAL = 0.6;
 const HELD_FOR = 0.8;
 
 /** How an election stands. `term` is 0 before the first, and `held` is false once its holder has resigned or fallen silent. */
@@ -74,22 +75,26 @@ export class Election {
    * `holder` is for observers, such as an address. `lease` is how long rivals wait if this client falls silent: 10,000 ms by default, and at least 1,000.
    */
   async campaign(holder: string, options: CallOptions & {lease?: number} = {}): Promise<Term> {
-    const [limit, {cluster}, {lease = 10_000}] = [limitOf(options, Infinity), this.#runs, options];
+    const [limit, {cluster, heartbeat}, {lease = 10_000}] = [limitOf(options, Infinity), this.#runs, options];
     if (typeof holder !== 'string' || /\p{Cs}/u.test(holder) || !(typeof lease === 'number' && lease >= 1000 && lease <= 7 * 24 * 3600_000)) {
       throw new InvalidError('give the holder as text, and the lease as a number of milliseconds, from 1,000 to those of 7 days');
     }
     for (;;) {
-      const [token, sent] = [drawKeys(1)[0]!, leaseTime()]; // each attempt has its own, since its lease counts from when it was sent
-      const attempt = {...limit, deadline: Math.min(limit.deadline, performance.now() + ATTEMPT_LASTS * lease)};
+      const token = drawKeys(1)[0]!;
+      let sent = leaseTime();
       try {
-        let known = await ask(cluster, 'POST', this.name, {holder, lease: `${Math.round(lease)}ms`, token}, attempt);
+        heartbeat.cluster.tend();
+        let known = await ask(cluster, 'POST', this.name, {holder, lease: `${Math.round(lease)}ms`, token}, limit);
+        // The lease counts from when a request was sent, so after a slow one the term begins with a renewal.
+        for (let latest = LATEST_WIN; known.token && leaseTime() >= sent + latest * lease; latest = LATEST_RENEWAL) {
+          sent = leaseTime();
+          await ask(heartbeat.cluster, 'PUT', this.name, {token}, limit);
+        }
         if (known.token) return new Term(this.#runs, this.name, known.term, token, lease, sent);
         while (known.held) known = await this.#awaitChange(known, limit);
       } catch (cause) {
-        if (!(cause instanceof UnavailableError)) throw cause;
-        if (cluster.closed || limit.signal?.aborted || performance.now() >= limit.deadline) {
-          throw new UnavailableError(`no term was won: ${cause.message}`, {cause});
-        }
+        if (cause instanceof DeposedError) continue; // it has won a term, which has ended before the answer came
+        throw cause instanceof UnavailableError ? new UnavailableError(`no term was won: ${cause.message}`, {cause}) : cause;
       }
     }
   }
@@ -110,7 +115,6 @@ export class Term {
   constructor(runs: Runs, name: string, readonly number: number, token: string, lease: number, sent: number) {
     this.#resign = limit => ask(runs.cluster, 'DELETE', name, {token}, limit);
     runs.terms.add(this.#ending, () => this.held);
-    runs.heartbeat.cluster.tend();
     void this.#keep(limit => ask(runs.heartbeat.cluster, 'PUT', name, {token}, limit), lease, sent)
       .catch(error => this.#ending.abort(error)).finally(() => runs.terms.delete(this.#ending));
   }

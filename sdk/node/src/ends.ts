@@ -22,18 +22,22 @@ export class Ends {
       this.#waiting.add({weight, begin});
       this.#admit();
     });
+    let seconds = 0; // counted one by one, so that work which blocks the event loop uses up only one
+    const clock = setInterval(() => seconds++, 1000);
     try {
-      for (let tries = 1; ; tries++) {
+      for (;;) {
         const began = performance.now();
         try {
           const answer = await this.cluster.ask(end, {deadline: began + TIMEOUT, signal: undefined});
           this.#movedAt = performance.now();
           return answer;
         } catch (error) {
-          if (!(error instanceof UnavailableError) || tries === MAX_TRIES || this.cluster.shedAt < began) throw error;
+          const tries = this.cluster.shedAt < began ? 1 : MAX_TRIES;
+          if (!(error instanceof UnavailableError) || this.cluster.closed || (seconds + 2) * 1000 >= tries * TIMEOUT) throw error;
         }
       }
     } finally {
+      clearInterval(clock);
       this.#open -= weight;
       this.#admit();
     }

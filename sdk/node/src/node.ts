@@ -112,6 +112,11 @@ export class Node {
     return this.#trust !== this.settings.credentials?.trust;
   }
 
+  /** Says whether the revocations have changed since it was made. */
+  mayBeRevoked(): boolean {
+    return this.#trust?.revoked.length !== this.settings.credentials?.trust.revoked.length;
+  }
+
   refused(): void {
     this.suspect = true;
     this.#redialAt = Math.min(this.#redialAt, performance.now() + this.#redialAfter);

@@ -48,6 +48,10 @@ _GONE = {f"urn:verdict:problem:{kind}": error for kind, error in [("sealed", Sea
 _ANSWERS = ("urn:verdict:problem:undecided", *_GONE)  # the problems that tell of the slot, and not of the request or the node
 
 
+class Deposed(Invalid):
+    """The token holds no term."""
+
+
 def holding(response: Response | None, content_type: bytes) -> Response:
     """Keep a page that a proxy serves with status 200 from passing for a decision."""
     if response is None or response.content_type != content_type:
@@ -77,6 +81,8 @@ def error_of(problem: dict[str, Any]) -> VerdictError:
         return gone(detail)
     if status >= 500 or status in (408, 429):
         return Unavailable(detail)
+    if problem["type"] == "urn:verdict:problem:deposed":
+        return Deposed(detail)
     return Denied(detail) if status in (401, 403) else Invalid(detail)
 
 
@@ -119,11 +125,6 @@ class _Pace:
         unusual = max(_OVER_LONGEST * latencies[-1], _OVER_MEDIAN * latencies[len(latencies) // 2])
         slow = min(unusual, 2 * self._slowest) if monotonic() < self._slow_until else 0
         return min(max(_MIN_HEDGE_DELAY, 2 * latencies[len(latencies) * 9 // 10]), max(patience, slow))
-
-
-def _outlasts_routes(request: Request) -> bool:
-    """A balancer's own answer, such as 404 while it has no route, may pass. A wait goes on, and so does a watch that has been served."""
-    return bool(request.preferred if request.path.startswith(WATCH_PATH) else request.wait or request.begins_wait)
 
 
 class Cluster:
@@ -235,7 +236,6 @@ class _Call:
         self._cluster, self._pace, self._request, self._deadline = cluster, pace, request, deadline
         self._open: dict[asyncio.Future[Response], tuple[Node, float, str]] = {}  # with the time of sending, and the token
         self._tried: Counter[Node] = Counter()
-        self._unnamed: set[Node] = set()  # those that have rejected it without naming a cluster
         self._strangers: dict[str, set[Node]] = defaultdict(set)  # by token: the nodes that do not know it
         self._denials: dict[str, Denied] = {}  # by token
         self._doubts = _WAIT_DOUBTS
@@ -247,10 +247,10 @@ class _Call:
         self._timer: asyncio.TimerHandle | None = None
         pace.budget = min(pace.budget + _RETRY_SHARE, _RETRY_BUDGET)
         self.answer.add_done_callback(self._finish)
-        if request.method == "POST" or request.path.startswith(LIST_PATH):
+        if (request.method == "POST" and not request.wait) or request.path.startswith(LIST_PATH):  # what a node holds would keep its place from the others
             self._due = math.inf
             cluster.batches.join(self._begin, request.was_refused)
-        elif request.begins_wait:  # for half of its time at most
+        elif request.begins_wait or (request.path.startswith(WATCH_PATH) and not request.preferred):  # for half of its time at most
             self._due = (self._began + deadline) / 2
             cluster.waits.join(self._begin)
         self._step_soon()
@@ -314,7 +314,9 @@ class _Call:
         if self.answer.done():
             return
         node, sent, token = self._open.pop(reply)
-        if reply.exception():
+        if credentials := self._cluster.settings.credentials:
+            credentials.reload_if_due()
+        if reply.exception() or node.may_be_revoked():
             self._due = self._free = 0
         else:
             self._met(reply.result(), node, sent, token)
@@ -338,7 +340,7 @@ class _Call:
         elif problem["type"] == "urn:verdict:problem:no-such-route" and self._request.path.startswith((ONCE_PATH, BEAT_PATH)):
             self._request.in_doubt -= 1
             self._refused(Unavailable(f"{node.address} has a release that does not serve once; upgrade it"), node)
-        elif isinstance(error := error_of(problem), Conflict):
+        elif isinstance(error := error_of(problem), Conflict) and response.cluster:
             self.answer.set_exception(error)
         elif isinstance(error, Unavailable):
             if response.status == 429:
@@ -351,11 +353,8 @@ class _Call:
                 self._denied(error, response.status, node, token)
             else:
                 self._rejection = error
-        else:  # a proxy may say anything about an answer that it has lost, and another endpoint may serve the call
-            self._unnamed.add(node)
+        else:  # only Verdict's own answer is final: a balancer says 404 while it has no route, and anything about an answer that it has lost
             self._refused(Unavailable(f"{node.address}: {error}"), node)
-            if self._cluster.has_no_node_but(self._unnamed) and not _outlasts_routes(self._request):
-                self._rejection = error
 
     def _denied(self, error: Denied, status: int, node: Node, token: str) -> None:
         """A denial is final only once the files have no other credential to try. A few nodes may only be late to learn of one."""

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 from urllib.parse import urlencode
 
 from ._client import DEFAULT_TIMEOUT, AsyncClient, _name
-from ._cluster import NOT_VERDICT, Cluster, holding
+from ._cluster import NOT_VERDICT, Cluster, Deposed, holding
 from ._node import named_request
 from ._terms import lease_time
 from ._types import Invalid, Leader, Unavailable, VerdictError
@@ -21,7 +21,7 @@ if TYPE_CHECKING:
 _POLL = 2
 _UNKNOWN = Leader(0, True, "")  # which no election has
 # These are shares of the lease, from when the last answered request was sent.
-_RENEW_AFTER, _ATTEMPT_LASTS, _HELD_FOR = 0.2, 0.6, 0.8
+_RENEW_AFTER, _LATEST_WIN, _LATEST_RENEWAL, _HELD_FOR = 0.2, 0.4, 0.6, 0.8
 
 
 async def _ask(cluster: Cluster, method: str, name: str, deadline: float, **query: object) -> tuple[Leader, bool]:
@@ -52,7 +52,6 @@ class AsyncTerm:
 
     async def _keep(self, lease: float, sent: float) -> None:
         lane = self._cluster.for_beats
-        lane.tend()
         with contextlib.suppress(VerdictError):
             while self.held:
                 self._until = sent + _HELD_FOR * lease
@@ -74,10 +73,13 @@ class AsyncTerm:
             await asyncio.wait([self._keeping], timeout=timeout)
         return not self.held
 
-    async def resign(self, *, timeout: float = DEFAULT_TIMEOUT) -> None:
-        """End the term, and let a rival win at once. So stop the leader's work first. If this raises, rivals wait for the lease."""
+    def _abandon(self) -> None:
         self._is_over = True
         self._keeping.cancel()
+
+    async def resign(self, *, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """End the term, and let a rival win at once. So stop the leader's work first. If this raises, rivals wait for the lease."""
+        self._abandon()
         await _ask(self._cluster, "DELETE", self._name, monotonic() + timeout, token=self._token)
 
     async def __aenter__(self) -> "AsyncTerm":
@@ -119,17 +121,22 @@ class AsyncElection:
             raise Invalid("give the holder as text, and the lease as a number of seconds, from 1 to those of 7 days")
         cluster, deadline = self._client._cluster, math.inf if timeout is None else monotonic() + timeout
         while True:
-            token, sent = secrets.token_hex(16), lease_time()  # each attempt has its own, since its lease counts from when it was sent
+            token, sent = secrets.token_hex(16), lease_time()
             try:
-                known, won = await _ask(cluster, "POST", self.name, min(deadline, monotonic() + _ATTEMPT_LASTS * lease),
-                                        holder=holder, lease=f"{round(lease * 1000)}ms", token=token)
+                cluster.for_beats.tend()
+                known, won = await _ask(cluster, "POST", self.name, deadline, holder=holder, lease=f"{round(lease * 1000)}ms", token=token)
+                latest = _LATEST_WIN
+                while won and lease_time() >= sent + latest * lease:  # the lease counts from when a request was sent, so the term begins with a renewal
+                    sent, latest = lease_time(), _LATEST_RENEWAL
+                    await _ask(cluster.for_beats, "PUT", self.name, deadline, token=token)
                 if won:
                     return AsyncTerm(cluster, self.name, known.term, token, lease, sent)
                 while known.held:
                     known = await self._await_change(known, deadline)
+            except Deposed:  # it has won a term, which has ended before the answer came
+                continue
             except Unavailable as error:
-                if cluster.closed or monotonic() >= deadline:
-                    raise Unavailable(f"no term was won: {error}") from error
+                raise Unavailable(f"no term was won: {error}") from error
 
 
 class Term:
@@ -180,4 +187,4 @@ class Election:
 
     def campaign(self, holder: str, *, lease: float = 10, timeout: float | None = None) -> Term:
         """Wait to win a term. See AsyncElection.campaign."""
-        return Term(self._client, self._client._worker.run(lambda client: client.election(self.name).campaign(holder, lease=lease, timeout=timeout)))
+        return Term(self._client, self._client._worker.run(lambda client: client.election(self.name).campaign(holder, lease=lease, timeout=timeout), AsyncTerm._abandon))

@@ -88,6 +88,10 @@ class Node:
         """Say whether the authorities, the revocations or the client's certificate have changed since it was made."""
         return self._settings.credentials is not None and self._settings.credentials.trust is not self._tls
 
+    def may_be_revoked(self) -> bool:
+        """Say whether the revocations have changed since it was made."""
+        return bool(self._tls and self._settings.credentials and self._settings.credentials.trust.revoked != self._tls.revoked)
+
     def refused(self) -> None:
         self.suspect = True
         self._redial_at = min(self._redial_at, monotonic() + self._redial_after)

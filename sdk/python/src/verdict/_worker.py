@@ -23,6 +23,11 @@ class _Job(Generic[T]):
             self.task = asyncio.create_task(self.call(client))
             self.task.add_done_callback(lambda _: self.ended.open())
 
+    def give_up(self, discard: Callable[[T], None]) -> None:
+        if self.task:
+            self.task.cancel()
+            self.task.add_done_callback(lambda task: task.cancelled() or task.exception() or discard(task.result()))
+
 
 class Worker:
     """Runs an event loop from the first call on. It takes no lock, since a signal handler may call while its own thread is in here."""
@@ -34,7 +39,8 @@ class Worker:
         self._loop: asyncio.AbstractEventLoop | None = None
         self._closed, self._process = False, this_process()
 
-    def run(self, call: Callable[[AsyncClient], Coroutine[Any, Any, T]]) -> T:
+    def run(self, call: Callable[[AsyncClient], Coroutine[Any, Any, T]], discard: Callable[[T], None] = lambda _: None) -> T:
+        """`discard` is given a result that its caller will never get, on the event loop."""
         if self._closed:
             raise Unavailable("the client is closed")
         if self._process != this_process():  # an action has forked, and the thread stayed with the parent
@@ -46,7 +52,7 @@ class Worker:
             job.ended.wait()
         except BaseException:  # such as KeyboardInterrupt
             job.refusal = "the call was interrupted"
-            self._soon(lambda: job.task and job.task.cancel())
+            self._soon(lambda: job.give_up(discard))
             raise
         if not job.task:
             raise Unavailable(job.refusal)

@@ -142,7 +142,6 @@ final class Cluster {
     volatile boolean aborted;
     Node preferred; // to be asked first, while it is well
     boolean wasRefused; // the caller is a batch whose groups seem to have stopped
-    private boolean isWait;
     private Call call;
 
     Limit(double deadline) {
@@ -159,11 +158,10 @@ final class Cluster {
       thread.execute(() -> {
         try {
           call = new Call(request, this, reply);
-          if (beginsWait) {
-            isWait = true;
+          if (beginsWait || request.path().startsWith(WATCH_PATH) && preferred == null) {
             call.due = (now() + deadline) / 2;
             waits.join(reply, call::begin, false);
-          } else if (request.method().equals("POST") || request.path().startsWith(LIST_PATH)) {
+          } else if (request.method().equals("POST") && request.hold() == 0 || request.path().startsWith(LIST_PATH)) { // what a node holds would keep its place
             call.due = NEVER;
             batches.join(reply, call::begin, wasRefused);
           }
@@ -230,6 +228,9 @@ final class Cluster {
       }
       if (type.equals("urn:verdict:problem:beyond-head")) { // which says nothing of the other attempts
         return new VerdictException.BeyondHead(detail);
+      }
+      if (type.equals("urn:verdict:problem:deposed")) {
+        return new Invalid(detail, true);
       }
       if (type.equals(NOT_HEAD)) {
         return new VerdictException.NotHead(detail);
@@ -301,7 +302,6 @@ final class Cluster {
     private final Pace pace;
     private final List<Attempt> open = new ArrayList<>();
     private final Map<Node, Integer> tried = new HashMap<>();
-    private final Set<Node> unnamed = new HashSet<>(); // those that have rejected it without naming a cluster
     private final Map<String, Set<Node>> strangers = new HashMap<>(); // by token: the nodes that do not know it
     private final Map<String, Denied> denials = new HashMap<>(); // by token
     private final double began = now();
@@ -431,7 +431,10 @@ final class Cluster {
 
     private void ended(Attempt attempt, Response response) {
       open.remove(attempt);
-      if (response == null) {
+      if (settings.credentials != null) {
+        settings.credentials.reloadIfDue();
+      }
+      if (response == null || attempt.node.mayBeRevoked()) {
         due = free = 0;
       } else {
         met(attempt, response);
@@ -458,7 +461,7 @@ final class Cluster {
         return;
       }
       VerdictException error = isAnswer ? new Unavailable(attempt.node.address + ": " + Node.UNNAMED) : problem.error();
-      if (error instanceof Conflict) {
+      if (error instanceof Conflict && !named.isEmpty()) {
         finish(null, error);
       } else if (!isAnswer && problem.type.equals("urn:verdict:problem:no-such-route") && Stream.of(ONCE_PATH, BEAT_PATH).anyMatch(request.path()::startsWith)) {
         inDoubt--;
@@ -478,18 +481,9 @@ final class Cluster {
         } else {
           rejection = error;
         }
-      } else { // a proxy may say anything about an answer that it has lost, and another endpoint may serve the call
-        unnamed.add(attempt.node);
+      } else { // only Verdict's own answer is final: a balancer says 404 while it has no route, and anything about an answer that it has lost
         refused(new Unavailable(attempt.node.address + ": " + error.getMessage()), attempt.node);
-        if (hasNoNodeBut(unnamed) && !outlastsRoutes()) {
-          rejection = error;
-        }
       }
-    }
-
-    /** A balancer's own answer, such as 404 while it has no route, may pass. A wait goes on, and so does a watch that has been served. */
-    private boolean outlastsRoutes() {
-      return request.path().startsWith(WATCH_PATH) ? limit.preferred != null : limit.isWait || request.hold() > 0;
     }
 
     /** A denial is final only once the files have no other credential to try. A few nodes may only be late to learn of one. */

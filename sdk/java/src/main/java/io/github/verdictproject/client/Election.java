@@ -26,7 +26,8 @@ public final class Election {
   private static final long POLL_MILLIS = 2000;
   // These are shares of the lease, from when the last answered request was sent.
   private static final double RENEW_AFTER = 0.2;
-  private static final double ATTEMPT_LASTS = 0.6;
+  private static final double LATEST_WIN = 0.4;
+  private static final double LATEST_RENEWAL = 0.6;
   private static final double HELD_FOR = 0.8;
 
   /** How an election stands. The term is 0 before the first, and held is false once its holder has resigned or fallen silent. */
@@ -92,23 +93,38 @@ public final class Election {
       throw new Invalid("give a lease from 1 s to 7 days");
     }
     while (true) {
-      String token = Proposal.drawKey(); // each attempt has its own, since its lease counts from when it was sent
+      String token = Proposal.drawKey();
       String query = "?holder=" + URLEncoder.encode(holder, UTF_8) + "&lease=" + lease.toMillis() + "ms&token=" + token;
       double sent = leaseTime();
       try {
-        Answer answer = ask(request("POST", query, 0), Math.min(deadline, now() + ATTEMPT_LASTS * lease.toMillis()));
+        shared.heartbeat().cluster.connect();
+        Answer answer = ask(request("POST", query, 0), deadline);
+        // The lease counts from when a request was sent, so after a slow one the term begins with a renewal.
+        for (double latest = LATEST_WIN; answer.won && leaseTime() >= sent + latest * lease.toMillis(); latest = LATEST_RENEWAL) {
+          sent = leaseTime();
+          Limit limit = shared.heartbeat().cluster.new Limit(deadline);
+          Answer.in(VerdictClient.block(limit, limit.ask(renewal(token))));
+        }
         if (answer.won) {
           return new Term(answer.leader.term, token, lease.toMillis()).begin(sent);
         }
         for (Leader known = answer.leader; known.held; ) {
           known = awaitChange(known, deadline);
         }
-      } catch (Unavailable e) {
-        if (shared.cluster().closed || Thread.currentThread().isInterrupted() || now() >= deadline) {
-          throw new Unavailable("no term was won: " + e.getMessage());
+      } catch (Invalid e) {
+        if (!e.isDeposed) { // or else it has won a term, which has ended before the answer came
+          throw e;
         }
+      } catch (Unavailable e) {
+        throw new Unavailable("no term was won: " + e.getMessage());
       }
     }
+  }
+
+  private Request renewal(String token) {
+    Request renewal = request("PUT", "?token=" + token, 0);
+    renewal.headers().put("Idempotency-Key", token); // without one HAProxy gives it a connection of its own
+    return renewal;
   }
 
   private Request request(String method, String query, long hold) {
@@ -140,7 +156,6 @@ public final class Election {
     private Term begin(double sent) {
       shared.terms().add(over, this::held);
       over.thenRun(() -> timer.cancel(false)); // which would keep the thread
-      lane.connect();
       extend(sent);
       return this;
     }
@@ -158,9 +173,7 @@ public final class Election {
     private void renew() {
       if (held()) {
         double sent = leaseTime();
-        Request renewal = request("PUT", "?token=" + token, 0);
-        renewal.headers().put("Idempotency-Key", token); // without one HAProxy gives it a connection of its own
-        lane.new Limit(now() + until - sent).ask(renewal).thenApply(Answer::in).thenRun(() -> extend(sent)).exceptionally(error -> {
+        lane.new Limit(now() + until - sent).ask(renewal(token)).thenApply(Answer::in).thenRun(() -> extend(sent)).exceptionally(error -> {
           over.complete(null);
           return null;
         });

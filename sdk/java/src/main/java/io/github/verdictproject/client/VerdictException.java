@@ -9,8 +9,15 @@ public abstract sealed class VerdictException extends RuntimeException {
 
   /** A name, key, value or setting was rejected, or a proxy changed the request. Nothing was proposed. */
   public static final class Invalid extends VerdictException {
+    final boolean isDeposed; // the token holds no term
+
     Invalid(String message) {
+      this(message, false);
+    }
+
+    Invalid(String message, boolean isDeposed) {
       super(message, null);
+      this.isDeposed = isDeposed;
     }
   }
 
