@@ -515,3 +515,4 @@ Found in release 0.2.0:
 - [Python renewed a term that nobody was given](python-renewed-an-orphaned-term.md)
 - [Slow campaigns burnt terms and never led](slow-campaigns-burnt-terms.md)
 - [Node lost results while its event loop was busy](nodes-busy-loop-lost-results.md)
+- [Small files pushed a scan off the change log](small-files-pushed-a-scan-off-the-log.md)

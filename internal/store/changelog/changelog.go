@@ -150,13 +150,15 @@ func (l *Log) KeptWith(added *File, r Retention) []*File {
 	if added.changes > 0 {
 		files = append(files, added)
 	}
-	oldest, later := len(files), uint64(0)
+	// Later counts a small file as PerFile changes, and behind as what it holds, which is all that a scan has to follow.
+	oldest, later, behind := len(files), uint64(0), uint64(0)
 	for i, file := range slices.Backward(files) {
 		used := *cmp.Or(file.read.Load(), &file.written)
-		if later < r.Least || later <= r.Most && time.Since(used) < r.Life {
+		near := later <= r.Most || file.read.Load() != nil && behind <= r.Most
+		if later < r.Least || near && time.Since(used) < r.Life {
 			oldest = i
 		}
-		later += max(file.changes, r.PerFile)
+		later, behind = later+max(file.changes, r.PerFile), behind+file.changes
 	}
 	return files[oldest:]
 }
