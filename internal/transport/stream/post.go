@@ -3,6 +3,7 @@ package stream
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -49,6 +50,7 @@ type Poster struct {
 	received []Reply
 	cancels  sync.Map // by the ids of the Requests in flight
 	heardAt  atomic.Pointer[time.Time]
+	checked  atomic.Pointer[checked]
 	open     context.Context
 	fail     context.CancelCauseFunc
 }
@@ -218,10 +220,28 @@ func (p *Poster) exchange(ctx context.Context, call Call, heard func()) (*http.R
 	defer response.Body.Close()
 	heard()
 	body, err := io.ReadAll(io.LimitReader(hearing{response.Body, heard}, maxReplyBytes))
-	if err == nil && p.dialer.Recheck != nil && response.TLS != nil { // its node may have been revoked since the connection was made
-		err = p.dialer.Recheck(*response.TLS)
+	if err == nil && p.dialer.Recheck != nil && response.TLS != nil {
+		err = p.recheck(response.TLS)
 	}
 	return response, body, err
+}
+
+// checked is when the node of a connection was last found not to be revoked.
+type checked struct {
+	state *tls.ConnectionState
+	at    time.Time
+}
+
+// recheck spares the answers of one connection all but one check in each period, as a stream does.
+func (p *Poster) recheck(state *tls.ConnectionState) error {
+	if last := p.checked.Load(); last != nil && last.state == state && time.Since(last.at) < access.RecheckPeriod/2 {
+		return nil
+	}
+	err := p.dialer.Recheck(*state)
+	if err == nil {
+		p.checked.Store(&checked{state, time.Now()})
+	}
+	return err
 }
 
 type hearing struct {
