@@ -44,7 +44,10 @@ type Visitor struct {
 // A long log is read only once at this node: a later call begins near its end.
 func (n *Node) ServeOnce(ctx context.Context, v Visitor, name, digest, id string, r once.Request) (_ once.Answer, passed int, _ error) {
 	c := once.Call{Log: once.Log{Name: name}, Digest: digest, ID: id, Passed: func(l once.Log) { n.longLogs.put(name, l) }}
-	if l, known := n.longLogs.get(name); known && (digest == "" || digest == l.Last.Digest) {
+	if r.Op != once.Begin {
+		id = ""
+	}
+	if l, known := n.longLogs.get(name); known && l.Serves(digest, id) {
 		c.Log = l
 	}
 	first := c.Next

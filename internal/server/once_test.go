@@ -349,6 +349,23 @@ func TestALongLogIsReplayedByOneRequestUnderARateLimit(t *testing.T) {
 	again.begin("long?fingerprint="+strings.Repeat("0", 64)).isProblem(422, "mismatch")
 }
 
+func TestANodeThatSkipsTheStartOfALongLogLetsNoSpentTokenClaim(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	a.begin("long?token=" + aToken)
+	a.end("long?as=release&run=0."+aToken, "").stands(201, "released", 1)
+	var log []client.Proposal
+	for n := 2; n < 1000; n++ {
+		log = append(log, client.Proposal{Slot: fmt.Sprint("long/once/", n), Value: fmt.Appendf(nil, "once/2 release %s %d\n", emptyRequest, n)})
+	}
+	for _, answer := range a.goClient().ProposeMany(t.Context(), log) {
+		must(t, answer.Err)
+	}
+	a.look("long").stands(200, "released", 999)
+	a.begin("long?token="+aToken).stands(200, "released", 999)
+	a.begin("long").stands(201, "claimed", 1000)
+}
+
 // A loser meets a claim that is too young to have had a beat, and must not give it the age of the one before.
 func TestCallersWhoWaitTogetherTakeOverOnlyAfterEachOthersSilence(t *testing.T) {
 	t.Parallel()

@@ -516,3 +516,4 @@ Found in release 0.2.0:
 - [Slow campaigns burnt terms and never led](slow-campaigns-burnt-terms.md)
 - [Node lost results while its event loop was busy](nodes-busy-loop-lost-results.md)
 - [Small files pushed a scan off the change log](small-files-pushed-a-scan-off-the-log.md)
+- [In a long log of `once`, a spent token claimed again](long-log-forgot-a-spent-token.md)

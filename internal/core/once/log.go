@@ -54,6 +54,34 @@ type Log struct {
 	released int    // each run up to this one is known to have done nothing
 	doubted  string // who claimed the run after that, if its claim has been seen
 	takeover bool   // Last has followed a claim
+
+	calls [1024]byte // a bit for each call that a record has named, by its hash
+}
+
+func bitOf(call string) (index uint32, bit byte) {
+	var hash uint32
+	for _, b := range []byte(call) {
+		hash = hash*31 + uint32(b)
+	}
+	return hash / 8 % uint32(len(Log{}.calls)), 1 << (hash % 8)
+}
+
+// Serves reports whether a call may begin with this Log. One that an earlier record names must read that, or it could claim again.
+// A request that cannot claim gives no call.
+func (l *Log) Serves(digest, call string) bool {
+	i, bit := bitOf(call)
+	return (digest == "" || digest == l.Last.Digest) && (call == "" || l.calls[i]&bit == 0)
+}
+
+func (l *Log) noteCall(r Record) {
+	call, isWithdrawal := strings.CutPrefix(strings.TrimSuffix(r.Body, "]"), withdrawalText)
+	if r.Kind == Claim {
+		call = r.Owner().Call
+	}
+	if call != "" && (r.Kind == Claim || r.Kind == Release && isWithdrawal) {
+		i, bit := bitOf(call)
+		l.calls[i] |= bit
+	}
 }
 
 // detached returns the Log without what a later search does not need, so that it holds little memory.
@@ -141,6 +169,7 @@ func (c *Call) take(n int, found chain.Slot) error {
 	} else if r.Fence == c.released+1 && r.Kind == Claim {
 		c.doubted = r.Body
 	}
+	c.noteCall(r)
 	c.spent = c.spent || r.Kind == Release && (c.owns() || r.Body == withdrawalOf(c.ID))
 	c.Last, c.Next, c.takeover, c.sealed = r, n+1, c.Last.Kind == Claim, false
 	return nil

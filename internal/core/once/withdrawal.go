@@ -10,9 +10,10 @@ import "github.com/verdict-project/verdict/internal/core/chain"
 //
 // A takeover is never void. The run before it may have taken effect, and a caller who has asked for no takeover could then repeat it.
 
-func withdrawalOf(call string) string {
-	return "its caller left before the action began [" + call + "]"
-}
+// withdrawalText begins the body of a void claim's release. Release 0.4.0 stored each withdrawal so.
+const withdrawalText = "its caller left before the action began ["
+
+func withdrawalOf(call string) string { return withdrawalText + call + "]" }
 
 // withdraw sees to it that the call keeps the name from nobody, now or later. A repeat only reads.
 func (c *Call) withdraw(s Slots) error {

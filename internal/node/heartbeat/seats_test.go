@@ -2,12 +2,10 @@ package heartbeat
 
 import (
 	"testing"
-	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/silence"
 )
-
-func second(n int) time.Time { return time.Unix(int64(n), 0) }
 
 func TestANodeCountsNoSilenceFromBeforeItJoinedAGroup(t *testing.T) {
 	var s seats
@@ -16,11 +14,11 @@ func TestANodeCountsNoSilenceFromBeforeItJoinedAGroup(t *testing.T) {
 		for _, node := range holders {
 			layout.Groups = append(layout.Groups, []topology.Seat{{Node: node}})
 		}
-		s.follow(layout, 1, second(i+1))
+		s.follow(layout, 1, silence.Time(i+1))
 	}
 	for group, want := range []int{1, 2, 3, 9} {
-		if got := s.heldSince(uint32(group), second(9)); got != second(want) {
-			t.Errorf("group %d counts from %d, want %d", group, got.Unix(), want)
+		if got := s.heldSince(uint32(group), silence.Time(9)); got != silence.Time(want) {
+			t.Errorf("group %d counts from %d, want %d", group, got, want)
 		}
 	}
 }
