@@ -10,6 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/chain"
+	"github.com/verdict-project/verdict/internal/core/claim"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 )
 
@@ -54,7 +55,13 @@ func (k Keys) Apply(decisions []Decision, exists func(identity string) bool) err
 func (k Keys) findOwner(d *Decision, exists func(identity string) bool) error {
 	prefix, _, looksOwned := paxos.SplitJoinedKey(d.Key)
 	switch {
-	case d.Owner != "", k.Plain, chain.IsSlot(d.Slot): // a chain has its owners in its entries
+	case k.Identity != "" && chain.IsSlot(d.Slot): // a chain and a claim have their owners in their values
+		owned, fits := chain.OwnedBy(k.Identity, d.Slot, claim.OwnedBy(k.Identity, d.Slot, d.Value))
+		if !fits {
+			return errors.New("this batch of a chain is too full to name an owner for each entry. Import that chain by itself, with --plain-keys, which lets any identity retry")
+		}
+		d.Value = owned
+	case d.Owner != "", k.Plain, chain.IsSlot(d.Slot):
 	case k.Joined && d.OwnerUnstated:
 		return d.splitKey()
 	// An exported line has no time if it was itself imported without one. With TLS, such a line needs a flag in any case.

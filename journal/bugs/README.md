@@ -517,3 +517,4 @@ Found in release 0.2.0:
 - [Node lost results while its event loop was busy](nodes-busy-loop-lost-results.md)
 - [Small files pushed a scan off the change log](small-files-pushed-a-scan-off-the-log.md)
 - [In a long log of `once`, a spent token claimed again](long-log-forgot-a-spent-token.md)
+- [`import --identity` passed over chains and claims](identity-skipped-chains-and-claims.md)
