@@ -39,3 +39,8 @@ Copy buckets with a tool that compares sizes and times.
 
 Each segment has the fingerprint of the public keys, and a sum of the tables for which its time speaks. This is format 3. Release 0.4.0 cannot read it.
 Its own backups go on in the same folder. Their key is not known, so the first run warns, and records the key that it was given.
+
+## Speed
+
+A folder, 180 MB in 53,000 slots, three nodes and the command on three shared cores, three runs of each in turn. A backup took 1.11 to 1.14 s with 0.4.0, and 0.63 to 1.16 s with these changes.
+Its restore took 1.75 to 2.02 s, and 1.43 to 2.05 s. That shows no cost. Buckets were not timed.
