@@ -80,27 +80,29 @@ func TestAFounderCannotLeaveAGroupThatHasNotFormed(t *testing.T) {
 
 func TestAnEmptyNodeCatchesUpThoughTheMarkersOutgrowAMessage(t *testing.T) {
 	heavy.Skip(t)
-	c := startCluster(t, 3, 1)
-	c.decide(0, "kept/", 50)
-	for i := range 100 { // which make every part of a pull's digest differ until the last page
-		c.advance(fmt.Sprint("sealed/", i, "/"), seal.Sealed, 0, 1)
-	}
-	c.stop(2)
-	var retired []seal.Marker
-	for i := range 20_000 {
-		retired = append(retired, seal.Marker{Span: seal.Prefix(fmt.Sprintf("%05d/%0490d/", i, 0)), Stage: seal.Retired})
-	}
-	for _, m := range c.members[:2] {
-		m.Replicas().Retire(0, retired)
-	}
-	c.setDisk(2, pebblefs.NewCrashableMem())
-	c.start(2)
-	c.ready(2)
-	c.eventually(func() error {
-		if markers, err := c.members[2].Replicas().Markers(0); markers.Len() != 100+len(retired) {
-			return fmt.Errorf("it has %d markers (%w)", markers.Len(), err)
+	onWires(t, 3, 1, func(t *testing.T, w *wired) {
+		w.decide(0, "kept/", 50)
+		for i := range 100 { // which make every part of a pull's digest differ until the last page
+			w.advance(fmt.Sprint("sealed/", i, "/"), seal.Sealed, 0, 1)
 		}
-		return nil
+		w.stop(2)
+		var retired []seal.Marker
+		for i := range 9000 {
+			prefix := fmt.Sprintf("%05d/%0490d/", i, 0)
+			retired = append(retired, seal.Marker{Span: seal.Before(prefix, prefix+"m"), Stage: seal.Retired})
+		}
+		for _, m := range w.members[:2] {
+			m.Replicas().Retire(0, retired)
+		}
+		w.setDisk(2, pebblefs.NewMem())
+		w.start(2)
+		w.ready(2)
+		w.eventually(func() error {
+			if markers, err := w.members[2].Replicas().Markers(0); markers.Len() != 100+len(retired) || len(markers.Append(nil)) < 8<<20 {
+				return fmt.Errorf("it has %d markers (%w)", markers.Len(), err)
+			}
+			return nil
+		})
+		w.challenge(2, "kept/", 50)
 	})
-	c.challenge(2, "kept/", 50)
 }

@@ -42,21 +42,21 @@ func loseANodeBesideASpare(t *testing.T, values int, room func(*cluster) uint64)
 
 func TestHealingGivesASeatOnlyToANodeWithRoomForItsGroup(t *testing.T) {
 	var room atomic.Uint64
-	room.Store(1 << 20)
-	c := loseANodeBesideASpare(t, 40, func(*cluster) uint64 { return room.Load() })
+	room.Store(400_000)
+	c := loseANodeBesideASpare(t, 10, func(*cluster) uint64 { return room.Load() })
 	c.healingSays(members.Stuck, "no node has room for 1 seats of n2; make room on n3")
 	if _, groups := c.members[3].Replicas().Room(); groups[0] > 0 {
 		t.Errorf("the spare has copied %d bytes", groups[0])
 	}
-	room.Store(8 << 20)
+	room.Store(1 << 30)
 	c.hasSeats(0, 2, false)
 }
 
 func TestALearnerThatRunsOutOfRoomIsDroppedAndFreesItsCopyThoughAHolderIsDead(t *testing.T) {
 	heavy.Skip(t)
 	var ranOut atomic.Bool
-	c := loseANodeBesideASpare(t, 800, func(c *cluster) uint64 {
-		if ranOut.CompareAndSwap(false, bytesUnder(c.members[3].disk, "/data") > 20<<20); ranOut.Load() {
+	c := loseANodeBesideASpare(t, 200, func(c *cluster) uint64 {
+		if ranOut.CompareAndSwap(false, bytesUnder(c.members[3].disk, "/data") > 3<<20); ranOut.Load() {
 			return 0 // as if another program had taken it
 		}
 		return 1 << 30

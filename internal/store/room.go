@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/verdict-project/verdict/internal/store/datadir"
+	"github.com/verdict-project/verdict/internal/store/recent"
 )
 
 // A copy for a new seat leaves this much beyond the store's reserve, or one part in votingShare of a small disk. The node's
@@ -23,12 +24,17 @@ func (s *Store) RoomToLearn() uint64 {
 // GroupBytes returns about how much room the records of each group take. It does not wait for the disk.
 func (s *Store) GroupBytes() map[uint32]uint64 {
 	bytes := s.tables.GroupBytes()
+	var held []recent.Held
 	for _, g := range s.allGroups() {
 		g.mu.Lock()
-		if bytes[g.id] += g.young.Bytes(); g.frozen != nil {
-			bytes[g.id] += g.older.Bytes()
+		held = g.young.AppendHeld(held[:0], "")
+		if g.frozen != nil {
+			held = g.older.AppendHeld(held, "")
 		}
 		g.mu.Unlock()
+		for _, h := range held {
+			bytes[g.id] += uint64(len(h.Slot) + len(h.Stored))
+		}
 	}
 	return bytes
 }

@@ -85,7 +85,7 @@ func (g *group) fitMarkers(out *mesh.Batch, m *replica.Message, retired *seal.Ma
 	if reader.boot == m.Pull.Boot {
 		lacked = retired.Beyond(reader.has)
 	}
-	if len(lacked.Append(nil)) <= mostMarkerBytes {
+	if fitsAPage(lacked) {
 		m.Page.Markers = m.Page.Markers.Since(retired).Merge(lacked)
 		return true
 	}
@@ -93,6 +93,18 @@ func (g *group) fitMarkers(out *mesh.Batch, m *replica.Message, retired *seal.Ma
 		g.node.RPC.TellInBulk(out, m.To, topicRetiredPart, reader.appendPart(wire.AppendUint(nil, uint64(g.id)), lacked))
 	}
 	return false
+}
+
+func fitsAPage(markers *seal.Markers) bool {
+	var b []byte
+	size := 0
+	for m := range markers.All {
+		if b = m.Append(b[:0]); size+len(b) > mostMarkerBytes {
+			return false
+		}
+		size += len(b)
+	}
+	return true
 }
 
 // appendPart appends the next of the markers. After the last it begins again, since a part may have been lost.

@@ -51,14 +51,6 @@ func (t *Table) Start() changelog.Point { return t.base }
 // Len returns the number of entries.
 func (t *Table) Len() int { return len(t.entries) }
 
-// Bytes returns about the size of the slots and records.
-func (t *Table) Bytes() (bytes uint64) {
-	for _, chunk := range t.chunks {
-		bytes += uint64(len(chunk))
-	}
-	return bytes
-}
-
 // entry is one change of a slot.
 type entry struct {
 	// hash is what the group's sums held for the slot when this entry was last its latest. Until the entry is summed,
