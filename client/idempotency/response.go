@@ -10,10 +10,13 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
+
 	"github.com/verdict-project/verdict/internal/core/once"
 )
 
 // A response is stored as its status, a line for each header, an empty line and the body. That must never change.
+// Its trailers are among those lines, and a line "trailer" names each.
 
 // unstored are the headers that belong to one connection or one moment.
 var unstored = []string{"connection", "content-length", "date", "keep-alive", "trailer", "transfer-encoding"}
@@ -38,7 +41,13 @@ func send(w http.ResponseWriter, stored []byte) {
 		name, value, _ := strings.Cut(line, ": ")
 		header.Add(name, value)
 	}
+	trailers := http.Header{}
+	for _, name := range header.Values("Trailer") {
+		trailers[name] = header[name]
+		delete(header, name)
+	}
 	maps.Copy(w.Header(), header)
+	defer maps.Copy(w.Header(), trailers)
 	status, _ := strconv.Atoi(lines[0]) // WriteHeader refuses 0
 	w.WriteHeader(status)
 	w.Write(body)
@@ -67,9 +76,32 @@ func record(next http.Handler, w http.ResponseWriter, r *http.Request, store fun
 	case rec.isCut():
 		rec.release(failed)
 	default:
-		rec.release(append(rec.head, rec.body...))
+		if stored := slices.Concat(rec.head[:len(rec.head)-len("\r\n")], rec.trailers(), []byte("\r\n"), rec.body); len(stored) <= once.MaxBody {
+			rec.release(stored)
+		} else {
+			rec.release(rec.tooLarge())
+		}
 	}
 	maps.Copy(w.Header(), rec.header) // trailers
+}
+
+// trailers returns their lines.
+func (rec *recorder) trailers() []byte {
+	found := http.Header{}
+	for name, values := range rec.header {
+		if bare, marked := strings.CutPrefix(name, http.TrailerPrefix); marked || httpguts.HeaderValuesContainsToken(rec.written["Trailer"], name) {
+			found[http.CanonicalHeaderKey(bare)] = values
+			found.Add("Trailer", http.CanonicalHeaderKey(bare))
+		}
+	}
+	var lines bytes.Buffer
+	_ = found.Write(&lines) // a buffer takes everything
+	return lines.Bytes()
+}
+
+func (rec *recorder) tooLarge() []byte {
+	return problem(http.StatusInternalServerError, fmt.Sprintf(
+		"The request with this Idempotency-Key was answered with status %d, but that response is too large to replay. It may not have been carried out in full.", rec.status))
 }
 
 // isCut reports whether the body lacks the length that the response states. A replay would pass it for whole.
@@ -109,8 +141,7 @@ func (rec *recorder) WriteHeader(status int) {
 
 func (rec *recorder) Write(p []byte) (int, error) {
 	if rec.WriteHeader(http.StatusOK); rec.store != nil && len(rec.head)+len(rec.body)+len(p) > once.MaxBody {
-		detail := fmt.Sprintf("The request with this Idempotency-Key was answered with status %d, but that response is too large to replay. It may not have been carried out in full.", rec.status)
-		rec.release(problem(http.StatusInternalServerError, detail))
+		rec.release(rec.tooLarge())
 	}
 	if rec.store == nil {
 		_, _ = rec.w.Write(p) // a caller that has hung up must not stop the handler halfway

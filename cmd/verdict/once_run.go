@@ -54,7 +54,7 @@ every caller prints its standard output, of up to 64 MiB, and exits 0. If it
 exits with 1 to 127, every caller exits with that code.
 
 A caller waits for as long as the runner lives, or for --timeout if that is given.
-In an outage the runner tries for 30 s to record the end, or likewise for --timeout.
+In an outage the runner tries for 30 s to begin or record its run, or likewise for --timeout.
 COMMAND has its fencing number in VERDICT_FENCE. It is passed the runner's SIGINT,
 SIGTERM, SIGHUP, SIGQUIT, SIGUSR1 and SIGUSR2. Unless it succeeds, all that it has
 started is ended with it, or with its runner.
@@ -109,12 +109,22 @@ func (o *onceRunOptions) run(cmd *cobra.Command, name string, command []string) 
 		defer cancel()
 		r.patience = o.timeout
 	}
+	var inDoubtSince time.Time
 	for wasOverdue := false; ; {
-		result, err := o.try(cmd, r, opts)
+		result, err := r.withParts(o.try(cmd, r, opts))
 		open, inProgress := errors.AsType[*client.InProgressError](err)
+		if _, unanswered := errors.AsType[*client.UnknownOutcomeError](err); unanswered && inDoubtSince.IsZero() {
+			inDoubtSince = time.Now()
+		}
 		switch {
 		case r.fence > 0:
 			return r.report(result, err)
+		case !inDoubtSince.IsZero() && errors.Is(err, client.ErrUnavailable) && !inProgress:
+			// A claim that got no answer may still win, and only a runner that lives can withdraw it.
+			if waiting.Err() == nil && time.Since(inDoubtSince) < r.patience {
+				continue
+			}
+			return exit(exitUnknown, fmt.Errorf("%w%s\nThe command has not run. If the outage lasts, its claim may still win, and NAME then needs a takeover", err, o.hint()))
 		case !inProgress:
 			return o.replay(cmd.Context(), r, result, err)
 		case open.Overdue && (wasOverdue || o.noWait): // twice, since after an outage a live runner needs a moment

@@ -133,3 +133,14 @@ func TestARivalThatFreezesLateInADuelCostsNoAnswer(t *testing.T) {
 		}
 	})
 }
+
+func TestCallsPassOverNodesWhoseLinksAreSteadilySlow(t *testing.T) {
+	onWires(t, 5, 12, func(t *testing.T, w *wired) {
+		w.cards[3].delay.Store(int64(600 * time.Millisecond))
+		w.cards[4].delay.Store(int64(600 * time.Millisecond))
+		w.offer(20, 15*time.Second, []int{0, 1, 2}, values(10))() // so that the detector is used to them
+		if got := w.offer(50, 2*time.Second, []int{0, 1, 2}, values(10))(); got.answered != 100 || got.slow > 0 {
+			t.Error(got)
+		}
+	})
+}

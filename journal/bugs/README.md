@@ -518,3 +518,7 @@ Found in release 0.2.0:
 - [Small files pushed a scan off the change log](small-files-pushed-a-scan-off-the-log.md)
 - [In a long log of `once`, a spent token claimed again](long-log-forgot-a-spent-token.md)
 - [`import --identity` passed over chains and claims](identity-skipped-chains-and-claims.md)
+- [A note passed for a large output](a-note-passed-for-a-large-output.md)
+- [A runner left its claim in doubt after a short outage](a-runner-left-its-claim-in-doubt.md)
+- [Nodes on steadily slow links were never suspected](steadily-slow-links-were-never-suspected.md)
+- [The middleware lost the end of a response](middleware-lost-the-end-of-a-response.md)

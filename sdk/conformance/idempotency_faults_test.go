@@ -89,7 +89,13 @@ func TestTheMiddlewareStoresOnlyWhatTheHandlerHasAnswered(t *testing.T) {
 		s.ask("POST /late?order=old", name, "old", body).replays(first)
 		s.hasRun(1, "cut", "batch", "upload", "old")
 
-		if s.header = nil; name == "fastapi" {
+		if s.header = nil; name == "go" || strings.HasPrefix(name, "express") {
+			for range 2 {
+				if r := s.ask("POST /trailer?order=trailer", name, "trailer", ""); r.trailer.Get("Outcome") != "declined" {
+					t.Errorf("got %d with the trailers %v", r.status, r.trailer)
+				}
+			}
+		} else if name == "fastapi" {
 			s.ask("POST /accounts/1/201?order=mounted", name, "mounted", "").is(201, "1")
 			s.ask("POST /accounts/2/201?order=mounted", name, "mounted", "").is(422, "another request")
 		}
@@ -110,6 +116,8 @@ func TestExpressSharesItsRequestAndResponseWithOuterSteps(t *testing.T) {
 		line = "POST /break?outlast=1&order=break"
 		s.hangUpAt("break", line, name, "")
 		s.awaitEnd(line, name, "break", "").is(500, "may have been carried out")
+
+		s.ask("POST /afterthought?order=mailed", name, "mailed", "").is(201, "1")
 
 		part := strings.Repeat("p", 40_000)
 		s.ask("POST /stream?compress=1&order=large", name, "large", part).is(201, strings.Repeat("1"+part, 3))

@@ -113,7 +113,10 @@ func goShop(bank string) http.HandlerFunc {
 		if given, err := strconv.Atoi(r.URL.Path[1:]); err == nil {
 			status, parts = given, 1
 		}
-		if r.URL.Path == "/cut" {
+		if r.URL.Path == "/trailer" {
+			w.Header().Set("Trailer", "Outcome")
+			defer w.Header().Set("Outcome", "declined")
+		} else if r.URL.Path == "/cut" {
 			w.Header().Set("Content-Length", "1000")
 		}
 		if w.WriteHeader(status); r.URL.Path == "/batch" {
@@ -131,10 +134,11 @@ func goShop(bank string) http.HandlerFunc {
 
 // reply has the status 0 if it was cut short.
 type reply struct {
-	t      testing.TB
-	status int
-	header http.Header
-	body   string
+	t       testing.TB
+	status  int
+	header  http.Header
+	body    string
+	trailer http.Header
 }
 
 // A new connection for each request keeps net/http from sending one again.
@@ -160,7 +164,7 @@ func (s *shop) askWithin(ctx context.Context, line, customer, key string, body i
 	if err != nil {
 		return reply{t: s.t, body: err.Error()}
 	}
-	return reply{s.t, response.StatusCode, response.Header, string(text)}
+	return reply{s.t, response.StatusCode, response.Header, string(text), response.Trailer}
 }
 
 // is takes a body that is a problem to have some words, and any other to be just those.

@@ -108,11 +108,13 @@ func TestHAProxyEndsTheWaitOfACallerThatHasGone(t *testing.T) {
 		}
 		return true
 	})
-	conn := c.dial(t, address, "http/1.1")
-	io.WriteString(conn, "GET /v1/slots/s?wait=24h HTTP/1.1\r\nHost: verdict\r\n\r\n")
-	eventually(t, "the wait has begun", func() bool { return open.Load() == 1 })
-	conn.Close()
-	eventually(t, "the wait has ended", func() bool { return open.Load() == 0 })
+	for _, request := range []string{"GET /v1/slots/s?", "GET /v1/chains/s?from=1&", "GET /v1/leaders/s?", "GET /v1/once/s?", "POST /v1/once/s?token=0123456789abcdef&"} {
+		conn := c.dial(t, address, "http/1.1")
+		io.WriteString(conn, request+"wait=24h HTTP/1.1\r\nHost: verdict\r\n\r\n")
+		eventually(t, "the wait has begun", func() bool { return open.Load() == 1 })
+		conn.Close()
+		eventually(t, "the wait has ended: "+request, func() bool { return open.Load() == 0 })
+	}
 }
 
 func TestHAProxyIgnoresAnOfferToUpgrade(t *testing.T) {

@@ -60,7 +60,7 @@ func (k *Keeper) sequencers(name string) (nodes []uint32) {
 }
 
 func (k *Keeper) isLate(id uint32) bool {
-	return id != k.cfg.Mesh.ID && k.cfg.Mesh.Links.Suspects(id, lateBy)
+	return id != k.cfg.Mesh.ID && (k.cfg.Mesh.Links.Suspects(id, lateBy) || k.cfg.Mesh.IsTooFar(id))
 }
 
 func (k *Keeper) brokeSince(id uint32, sent time.Time) bool {

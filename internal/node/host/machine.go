@@ -126,5 +126,5 @@ func (rs *Replicas) HasStore() bool { return rs.host.Load() != nil }
 // queue. Any node is then late now and again, and two phases would take several times the work, just when there is no time for it.
 func (rs *Replicas) Suspects(id uint32) bool {
 	n := rs.node
-	return id != n.ID && n.Links.Suspects(id, rs.ballotCost()+min(n.Hiccup(), mesh.Patience/2))
+	return id != n.ID && (n.Links.Suspects(id, rs.ballotCost()+min(n.Hiccup(), mesh.Patience/2)) || n.IsTooFar(id))
 }

@@ -144,9 +144,7 @@ func (g *group) rivalAtWork(slot string) bool {
 	if lasts := g.lasts(slot, r); lasts > RoundLasts { // the duel itself fills the links, and makes the rival seem unwell
 		return silence < lasts && !g.node.Links.BrokeWithin(r.node, silence)
 	}
-	// A round trip this long is a faulty link and not distance. The rival's round would outlast the calls that
-	// wait for it, as it would over a link that keeps stalling.
-	inTime := g.node.Links.RoundTrip(r.node) < mesh.Patience*3/4 && !g.overrules(r)
+	inTime := !g.node.IsTooFar(r.node) && !g.overrules(r)
 	return inTime && silence < RoundLasts && g.linkIsSound(r.node, silence) || g.node.Up(r.node) && g.standsBack(silence)
 }
 

@@ -100,6 +100,10 @@ func Holders(epoch *replica.Epoch) []uint32 {
 	return nodes
 }
 
+// IsTooFar reports whether even the quickest round trips to a node take so long that its link is faulty, and not just long. The detector
+// gets used to that, and the node's rounds would outlast the calls that wait for them.
+func (m *Mesh) IsTooFar(id uint32) bool { return m.Links.RoundTrip(id) >= Patience*3/4 }
+
 // Hiccup returns how late any node is now and again, given how long most links queue.
 func (m *Mesh) Hiccup() time.Duration { return 4 * m.Links.Queueing() }
 

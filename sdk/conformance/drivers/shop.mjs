@@ -41,6 +41,8 @@ app.all('/:how', async (req, res, next) => {
     for (let i = 0; i < 100; i++) await sleep(2, res.write(Buffer.alloc(10_000)));
     return bank(`${req.query.order}-end`).then(() => res.end());
   }
+  if (how === 'afterthought') return res.status(201).set(headers).send(body), next(new Error('afterthought'));
+  if (how === 'trailer') return res.writeHead(201, {trailer: 'outcome'}).write(body), res.addTrailers({outcome: 'declined'}), res.end();
   if (how === 'cookie') return res.append('set-cookie', 'a=1').end();
   if (how === 'file') return res.sendFile(process.argv[1], {dotfiles: 'allow'});
   if (how === 'pipeline') return pipeline(Readable.from([body]), res, () => {});

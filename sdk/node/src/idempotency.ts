@@ -129,7 +129,7 @@ function keepBody(req: IncomingMessage): void {
   req.once('end', () => Reflect.deleteProperty(socket, 'readable'));
 }
 
-/** A response is stored as this and its body. That must never change. */
+/** A response is stored as this and its body. That must never change. Its trailers are among the lines, and a line `trailer` names each. */
 function head(status: number, headers: OutgoingHttpHeaders): Buffer {
   const lines = Object.entries(headers).flatMap(([name, values]) => (UNSTORED.includes(name) ? [] : [values].flat().map(value => `${name}: ${value}`)));
   return Buffer.from([status, ...lines, '', ''].join('\r\n'), 'latin1');
@@ -153,24 +153,27 @@ function send(res: ServerResponse, stored: Buffer): void {
   const end = stored.indexOf('\r\n\r\n');
   const [status, ...lines] = stored.toString('latin1', 0, end).split('\r\n');
   const outer = cookiesIn(res.getHeaders()).map(cookie => `set-cookie: ${cookie}`);
-  setHeaders(res, [...outer, ...lines].map(line => line.split(/: (.*)/s, 2) as [string, string]));
+  const fields = [...outer, ...lines].map(line => line.split(/: (.*)/s, 2) as [string, string]);
+  const isTrailer = ([name]: [string, string]): boolean => fields.some(([other, value]) => other.toLowerCase() === 'trailer' && value === name);
+  setHeaders(res, fields.filter(field => !isTrailer(field)));
+  res.addTrailers(fields.filter(isTrailer));
   res.statusCode = Number(status);
   res.end(stored.subarray(end + 4));
 }
 
 /** Keeps a response from its caller until the returned function is called. It gives what to store once the response has ended, or has outgrown a record. */
 function holdBack(req: IncomingMessage, res: ServerResponse, store: (stored: Buffer) => void): () => void {
-  const {writeHead, flushHeaders, write, end, on} = res;
+  const {writeHead, flushHeaders, write, end, on, addTrailers} = res;
   const outer = structuredClone({...res.getHeaders()}); // outer middleware has set these, and will set them again
   const parts: Buffer[] = []; // the head, and then the body
   const awaitingDrain: (() => void)[] = [];
-  let [size, isHeld, hasEnded, stated] = [0, true, false, NaN];
+  let [size, isHeld, hasEnded, stated, trailers] = [0, true, false, NaN, ''];
   const fail = (): void => store(problem(500, 'The request with this Idempotency-Key failed, and may have been carried out. It is not run again.'));
+  const tooLarge = (): void => store(problem(500,
+    `The request with this Idempotency-Key was answered with status ${res.statusCode}, but that response is too large to replay. It may not have been carried out in full.`));
   const add = (part: Buffer): void => {
     parts.push(part);
-    if ((size += part.length) > MAX_BODY) {
-      store(problem(500, `The request with this Idempotency-Key was answered with status ${res.statusCode}, but that response is too large to replay. It may not have been carried out in full.`));
-    }
+    if ((size += part.length) > MAX_BODY) tooLarge();
   };
   const take = ([chunk, encoding]: any[]): void => {
     res.flushHeaders();
@@ -206,18 +209,31 @@ function holdBack(req: IncomingMessage, res: ServerResponse, store: (stored: Buf
     take(args);
     if (typeof args.at(-1) === 'function') res.once('finish', args.at(-1));
     hasEnded = true;
-    if (!Number.isNaN(stated) && stated !== size - (parts[0]?.length ?? 0)) fail(); // a replay would pass a cut body for whole
-    else store(Buffer.concat(parts));
+    const [start = Buffer.alloc(0), ...body] = parts;
+    if (!Number.isNaN(stated) && stated !== size - start.length) fail(); // a replay would pass a cut body for whole
+    else if (size + trailers.length > MAX_BODY) tooLarge();
+    else store(Buffer.concat([start.subarray(0, -2), Buffer.from(`${trailers}\r\n`, 'latin1'), ...body]));
     return res;
   };
-  // Express destroys the connection of a handler that fails in the middle of its response. After a hang-up, a handler that has sent nothing may still answer.
-  const {socket} = req;
-  const afterHangUp = (): void => {
-    if (res.headersSent) fail();
-    else socket.destroy = new Proxy(socket.destroy, {apply: (...call) => (res.headersSent && fail(), Reflect.apply(...call))});
+  res.addTrailers = given => {
+    addTrailers.call(res, given); // which checks them
+    const fields: [string, unknown][] = Array.isArray(given) ? given : Object.entries(given);
+    trailers = fields.map(([name, values]) => `trailer: ${name}\r\n${[values].flat().map(value => `${name}: ${value}\r\n`).join('')}`).join('');
   };
-  if (socket.destroyed) afterHangUp();
-  else res.once('close', afterHangUp);
+  // Express destroys the connection of a handler that fails once its response has begun, even if the caller has hung up. A response that
+  // has ended is given first, as it would be without a key. After a hang-up, a handler that has sent nothing may still answer.
+  const {socket} = req;
+  const {destroy} = socket;
+  let isToBeClosed = false;
+  socket.destroy = error => {
+    if (isHeld && hasEnded && !error && handling.getStore() === res) isToBeClosed = true;
+    else {
+      if (isHeld && res.headersSent) fail();
+      destroy.call(socket, error);
+    }
+    return socket;
+  };
+  res.once('close', () => res.headersSent && fail());
   res.on('pipe', source => source.once('close', () => res.destroyed && !source.readableEnded && fail())); // as sendFile and pipeline give up
   res.destroy = new Proxy(res.destroy, {apply: (...call) => (fail(), Reflect.apply(...call))});
   res.on = (event: string, listener: (...args: any[]) => void) => {
@@ -226,6 +242,8 @@ function holdBack(req: IncomingMessage, res: ServerResponse, store: (stored: Buf
   };
   return () => {
     isHeld = false;
+    socket.destroy = destroy;
+    if (isToBeClosed) res.once('finish', () => socket.destroy());
     const body = Buffer.concat(parts.splice(0).slice(1));
     if (hasEnded) Reflect.apply(end, res, [body]);
     else if (Reflect.apply(write, res, [body])) {
