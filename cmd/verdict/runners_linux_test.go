@@ -127,6 +127,12 @@ func TestRunners(t *testing.T) {
 			}
 		}
 	})
+	run("a stopped process of the runner's group is left alone", func(t *testing.T) {
+		inner := `sleep 600 & kill -STOP $!; ` + localtest.Binary(t) + ` once run beside -- sleep 0.2; kill -9 $!; echo alive`
+		if code, out, said := start(t, "setsid -w sh -c '"+inner+"'", "once", "run", "session").end(); code != 0 || out != "alive\n" {
+			t.Error(code, out, said)
+		}
+	})
 	run("a job that succeeds may leave a process", func(t *testing.T) {
 		s := start(t, `(until test -e go; do sleep 0.02; done; echo alive >&2) >/dev/null &`, "once", "run", "daemon")
 		if err := s.Wait(); err != nil {

@@ -62,7 +62,7 @@ func keep(lifeline *os.File) {
 		_ = reports.Encode(report{Error: err.Error()}) // the runner may have died
 		return
 	}
-	_ = syscall.Setpgid(0, 0)                  // so that it outlives a kill of the runner's group; it leads no session, so this cannot fail
+	leaveGroup(o.OwnGroup)
 	_, _ = os.Stdin.Close(), os.Stdout.Close() // which are the job's alone
 	_ = reports.Encode(report{Pid: command.Pid})
 
@@ -88,6 +88,18 @@ func keep(lifeline *os.File) {
 		case <-empty:
 			return
 		}
+	}
+}
+
+// leaveGroup lets the keeper outlive a kill of the runner's group. It leads no group, so this cannot fail.
+//
+// If the command stays in that group, the keeper leaves the session too. Otherwise the group could count as orphaned when the command exits,
+// and if any of its processes were stopped, the kernel would hang up on them all.
+func leaveGroup(commandHasLeft bool) {
+	if commandHasLeft {
+		_ = syscall.Setpgid(0, 0)
+	} else {
+		_, _ = syscall.Setsid()
 	}
 }
 
