@@ -121,10 +121,15 @@ func (rs *Replicas) Fail(err error) {
 // HasStore reports whether the store is open.
 func (rs *Replicas) HasStore() bool { return rs.host.Load() != nil }
 
-// Suspects reports whether a node is so late that another replica should take over its rounds. That replica must
+// Suspects reports whether a node is late, or too far away.
+func (rs *Replicas) Suspects(id uint32) bool {
+	return rs.isLate(id) || id != rs.node.ID && rs.node.IsTooFar(id)
+}
+
+// isLate reports whether a node is so late that another replica should take over its rounds. That replica must
 // first run phase one, which costs a flush, so the threshold is raised by that. It is also raised while the links to most nodes
 // queue. Any node is then late now and again, and two phases would take several times the work, just when there is no time for it.
-func (rs *Replicas) Suspects(id uint32) bool {
+func (rs *Replicas) isLate(id uint32) bool {
 	n := rs.node
-	return id != n.ID && (n.Links.Suspects(id, rs.ballotCost()+min(n.Hiccup(), mesh.Patience/2)) || n.IsTooFar(id))
+	return id != n.ID && n.Links.Suspects(id, rs.ballotCost()+min(n.Hiccup(), mesh.Patience/2))
 }

@@ -148,9 +148,9 @@ func (g *group) rivalAtWork(slot string) bool {
 	return inTime && silence < RoundLasts && g.linkIsSound(r.node, silence) || g.node.Up(r.node) && g.standsBack(silence)
 }
 
-// linkIsSound reports whether a node is not suspected, and its connection has held for a while.
+// linkIsSound reports whether a node is not late, and its connection has held for a while.
 func (g *group) linkIsSound(node uint32, while time.Duration) bool {
-	return !g.node.replicas.Suspects(node) && !g.node.Links.BrokeWithin(node, while)
+	return !g.node.replicas.isLate(node) && !g.node.Links.BrokeWithin(node, while)
 }
 
 // standsBack reports whether a replica that has waited a while should go on leaving a slot to the others, because it has
