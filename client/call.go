@@ -193,7 +193,7 @@ func (call *call) advance() {
 	}
 	if l != nil {
 		if !call.waitElsewhere(l) {
-			call.try(l, direct)
+			call.try(call.spread(l), direct)
 		}
 	} else if err := call.client.misdirection(); err != nil && call.inFlight() == 0 {
 		call.deny(err)

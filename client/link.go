@@ -104,6 +104,25 @@ func (l *link) resize(reply stream.Reply, took time.Duration) {
 // shedsAll reports whether the node has shed everything. It then gets one attempt in each retryInterval.
 func (l *link) shedsAll() bool { return l.allowed < 1 }
 
+// isRationed reports whether requests queue for the link because its node sheds them.
+func (l *link) isRationed() bool {
+	return l.client.carriesRequests() && l.queue.len() > 0 && int(l.allowed) < l.window
+}
+
+// spread returns the replica with the shortest queue in place of a node that is rationed. Each node grants an identity its rate,
+// so a busy chain that kept to its home would get a fifth of what it may have. Unlike a proposal, a request costs no more rounds elsewhere.
+func (call *call) spread(chosen *link) *link {
+	if !chosen.isRationed() {
+		return chosen
+	}
+	for _, l := range call.replicas(nil) {
+		if _, spent := call.history(l); l.healthy() && !spent && l.queue.len() < chosen.queue.len() {
+			chosen = l
+		}
+	}
+	return chosen
+}
+
 // noteWin updates the estimate of a win's unloaded latency. Of a long wait only the time since the last win counts, since the rest
 // may be a queue.
 func (l *link) noteWin(a *attempt, now time.Time) {
@@ -133,7 +152,7 @@ func (l *link) drain(now time.Time) {
 		call := a.call
 		// A better replica may have come back while the call queued.
 		call.forget(a)
-		if better, direct := call.choose(nil); better != nil && better != l && better.healthy() {
+		if better, direct := call.choose(nil); better != nil && better != l && better.healthy() && !better.isRationed() {
 			call.try(better, direct)
 			continue
 		}
@@ -244,7 +263,7 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 		// would need an extra round of Paxos.
 		call.sent, call.cause = true, overloaded(reply)
 		if call.forget(a); call.inFlight() == 0 {
-			call.try(l, a.direct)
+			call.try(call.spread(l), a.direct)
 		}
 	case !a.immediate:
 		l.noteShedWait(now)

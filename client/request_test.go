@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/transport/stream"
@@ -55,6 +56,27 @@ func TestABacklogOfRequestsOpensFewConnections(t *testing.T) {
 		atMost(t, "the time after the thaw", time.Since(thaw), time.Second)
 		if links := int64(len(c.lanes[requestLane].endpoints)); dials.Load() > 80*links {
 			t.Errorf("%d links have opened %d connections", links, dials.Load())
+		}
+	})
+}
+
+func TestRequestsThatQueueForANodeWhichShedsGoToTheOtherReplicas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := simulate(t, 5)
+		s.Client.mu.Lock()
+		defer s.Client.mu.Unlock()
+		lane := s.plain() // whose links are open
+		lane.kind = requestLane
+		defer func() { lane.kind = plainLane }()
+		waiting := &call{client: lane, request: stream.Call{Slot: "log"}}
+		home := waiting.replicas(nil)[0]
+		home.queue.attempts = attempts{new(attempt)}
+		defer func() { home.queue.attempts = nil }()
+		if waiting.spread(home) != home {
+			t.Error("a request has left a node that sheds nothing")
+		}
+		if home.allowed = 8; waiting.spread(home) == home {
+			t.Error("a request queues for a node that sheds, while others have room")
 		}
 	})
 }

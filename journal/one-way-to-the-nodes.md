@@ -18,10 +18,13 @@ Only the last was built. `stream.Poster`, which already stood in for a stream be
 - *Lanes.* Under a rate limit a node stops reading a connection, so pages, ends, beats and renewals each have their own. A lane connects at its first use, or just before: an action may leave no free descriptor.
 - *A pool that dials only when it is full.* With TLS a link has one connection. In plain text it speaks HTTP/1.1, with at most 64 calls in flight besides its waits.
 - *Later hedges:* after 300 ms at least, or 100 ms for beats and renewals. A copy of a claim repeats the work of many slots.
+- *Spreading.* With every append sent to its chain's home, a client under a rate limit got 917 of 4,000 appends through, where the old path got 3,680. So requests that queue for a node which sheds go to the other replicas too, which gives 3,540.
 - *Progress.* An answer that is still arriving is neither hedged nor timed out.
 - *Twins.* An endpoint that may be a balancer gets three links, so a request can be hedged where the nodes' own addresses are out of reach.
 - *A first request that does not wait.* A held request is never hedged, so news that is already there would otherwise wait for a frozen node.
 
 A feed keeps a connection of its own, since it is no call. It goes to the nodes of the map once no endpoint answers.
+
+**Measured** with five nodes, TLS and the client on three cores, in one run: at a third of the capacity (555 calls of `once` or 1,945 appends a second) three nodes froze for 4 s. No call that began after the thaw was late, and the process never had over 40 descriptors.
 
 **Cost.** A client that uses every kind of call has up to seven connections to a node, where it had six to one endpoint and two to the others. A lane's first call takes one more round trip, in which the node names its cluster.
