@@ -1,0 +1,3 @@
+# The heavy tests of the core, which are mostly searches. They need no real clock, and would starve the clusters of the job "heavy".
+#: lane computing
+go test -tags heavy -timeout 50m ./internal/core/...
