@@ -5,7 +5,65 @@
 Two payouts of 40 invoices shared 20, and each proposed for all its invoices. Neither got all 40 in 171 races of 200, and their invoices stayed taken.
 With intents written by hand, where whoever meets an open payout aborts it, both were aborted in 29 races of 200.
 
-## The design
+## The second design
+
+The first design, which follows from "The first design" on, is what release 0.4.0 stored, and most of it stands. Model-run tests found three faults in it.
+
+| fault | cause | change |
+|---|---|---|
+| Thirty rivals on disks of 240 ms had no winner after 20 s. | Each got some intents, and undoing that takes five flushes, after which the timer had them undo the next winner. | [the usher](#the-usher) |
+| After a race over links of 100 ms, no claim could take its names. | Each call passed a name's failed intents one by one. | [rows](#rows) |
+| A retirement stranded free names, `seal --all` cut claims short, and an intent showed another name. | The fate was under the last name, which can be sealed or retired alone. | [shared fates](#shared-fates) |
+
+### The usher
+
+A call has 1.85 s. On the slowest disks that are allowed a step takes two flushes, since one is under way: 480 ms. So a claim has time for its three steps and not for a fourth, and rivals must be ordered without a flush.
+
+After it has read the holders, a claim sends the hashes of its names to the first sound node of the control group. That node notes them in memory, all at once, or names the claim to wait for.
+The winner leaves as soon as its fate is decided. The waiters read that fate, and store their refusals while the winner writes its holders. A claim that never leaves is forgotten after 1.1 s.
+The usher is only advice: the search has one that lets everybody in, and one that holds everybody up. So it needs no level, and an older node's refusal of the question counts as "go on".
+
+| 30 rivals for 1,000 names, flushes of 240 ms, three races on four busy cores | slowest answer | refusals |
+|---|--:|--:|
+| 0.4.0 | 14.5, 21.7 and 21.9 s, the last two without a winner | 322 to 502 |
+| waiters go on when the winner has answered | 2.3 to 2.9 s | 26 to 40 |
+| waiters go on when its fate is decided | 1.3 to 1.6 s | 0 |
+
+It costs each claim that may win one round trip, and 250 ms if the usher has only just failed. A dead claimant can delay a rival by 1.1 s more. One node hears of every claim, at eight bytes a name.
+
+Argued, and not built: an intent on the first name before the others is a fourth step for every claim, and orders only claims with the same first name. A queue in each node leaves five rivals, which need five steps.
+
+### Rows
+
+A name's intents, and a claim's attempts that have yielded, are rows in which only the last slot matters. A call probes sixteen places of each in one round, and reads only the last intent's fate.
+A claim takes at most 8 rounds after seven dead rivals, and 10 after 500, where it took 39. That is still a logarithm, but with the usher a row seldom has a second slot.
+
+### Shared fates
+
+Two names can be retired at any two moments, so whatever decides for both must outlast each. The fate is therefore under the prefix that the names share, then U+10FFFF, `verdict-claims` and four digits of the id.
+
+- **A span that holds this name holds all the claim's names.** A prefix must be part of the common one. A bound must lie after them all. A date is read alike, since the common part ends at a delimiter.
+  The only exceptions spell the reserved suffix, and are refused. So no intent outlives its fate, and nothing needs a release or a proof.
+- **A seal decides the fate one way for all names.** If it has won, every name has an intent that points to it. If it is void, none is held. The claim then waits for the seal to reach its last name, so that every copy gives the same reason.
+- **A refusal stays under the last name.** Its cause is another's holder, or a seal after which all open intents were made to yield. So no attempt can win beside it, and it need not share the fate's slot.
+  It takes the slot that 0.4.0 had for the fate, which is read first. So what that release has decided stands, and its open attempts are rivals like any other.
+- **A claim of one name** has its fate under that name, as before.
+
+The records have the old forms. But a node of 0.4.0 would refuse the retry of a shared win whose last name is sealed, so fates are shared only once the map has format 6.
+
+The cost is that a fate is retired only with the common prefix. If there is none, one slot of about 110 bytes stays for each attempt. It has no owner and no name.
+A fate under one fixed name would be simpler, but would stay for every claim, and exports and digests of a prefix would lack it.
+
+### What remains
+
+- Attempts of 0.4.0 keep their fates under the last name, so the releases, the proofs and their limits remain for those.
+- **A claim in flight can win a name whose holder a seal then voids,** so the listing has only the intent. A listing cannot add the holder, since `list --digest` must agree with the seal.
+  The cure is to close, settle and then seal. Closing can be a new stage of marker, before *sealed*, that refuses only the slots of intents, and is copied like the others. Once a majority of each group has it,
+  the order lists the span, as it does for the gaps of `once`. For each name with an intent and no holder it makes an open fate yield, or writes the holder of one that has won. Only then does it seal.
+  No intent can be decided after the closing, so the listing is complete, and every fate that matters is final. An intent with a minority's vote must be settled by that listing, as a seal's own pass does.
+  A rule of retention needs none of this, since it only retires. The stage needs format 6, and the search of markers.
+
+## The first design
 
 A claim is three kinds of ordinary slots. Paxos does not know of them, and no request can name them. All slots of a name are in that name's group.
 
@@ -57,7 +115,7 @@ Plain proposals pass no new code. In three runs each, in turn, `BenchmarkDecisio
 
 ## Checking it
 
-`go test -tags heavy ./internal/core/claim` searches eighteen scenarios completely, and requires that nineteen planted bugs are found. The search ends a claim after three attempts.
+`go test -tags heavy ./internal/core/claim` searches each scenario completely, with shared fates, without and with both, and requires that each planted bug is found. The search ends a claim after three attempts.
 One seed in eight of the simulator makes claims. With claims drawn wherever they can be, 800 seeds passed.
 
 A second reader ran kills, freezes, seals, retirements, an upgrade, and imports that lacked up to half their lines. No name was held twice, but there were these faults:

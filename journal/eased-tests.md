@@ -576,3 +576,8 @@ and tests that watch one endpoint keep their client from the others. `TestAFirst
 `TestAListingOrAWatchIsDeniedOnlyIfMostNodesRefuseTheCredential` had three nodes give two denials in all, which was one node's, since each was asked twice. It now has one, two or all of five nodes deny for good. This has had no second reader.
 
 `TestTheMiddlewareRunsNothingWithoutVerdictAndStillGivesAResponseThatItCannotStore` demanded that a key stays at `409` after an outage, which was [the bug](bugs/withdrawals-were-given-up.md). It now demands the first response.
+
+## The fates of claims
+
+`TestClaimsSurviveABackupAndAnExportWithGaps` finds a claim's lines by their first letter. Its names were `a1` and `a2`, whose [fate](claims.md#shared-fates) is now under no letter. They are now `a/1` and `a/2`, so the same lines are left out, and the same answers required.
+The search of claims lets the first claim end its own attempt once a rival has won one of its names, or a name is closed. Every scenario is still searched without shared fates. A copy of the results of each round is new in the model, since the code now changes them. This has had no second reader.

@@ -95,7 +95,7 @@ func TestClaimsSurviveABackupAndAnExportWithGaps(t *testing.T) {
 	t.Parallel()
 	old, dir, long := startSite(t, local.Config{Nodes: 3, Groups: 3}), t.TempDir(), strings.Repeat("n", 512)
 	for _, owner := range []string{"a", "b", "c", "d", "e", "f"} {
-		old.claims(owner, owner, nil, owner+"1", owner+"2")
+		old.claims(owner, owner, nil, owner+"/1", owner+"/2")
 	}
 	old.claims("long", "long", nil, long)
 	old.run(0, "backup", "--until-complete", filepath.Join(dir, "backup"))
@@ -107,8 +107,8 @@ func TestClaimsSurviveABackupAndAnExportWithGaps(t *testing.T) {
 		t.Errorf("a closed cluster says %s", said)
 	}
 	restored.run(0, "open")
-	restored.claims("rival", "a", nil, "a1", "free")
-	restored.claims("a", "a", nil, "a1", "a2")
+	restored.claims("rival", "a", nil, "a/1", "free")
+	restored.claims("a", "a", nil, "a/1", "a/2")
 	restored.claims("long", "long", nil, long)
 
 	// Claim a loses its holders, b all but one holder, c and d all of their first name, and e and f are left as if they had died before their fates.
@@ -118,20 +118,20 @@ func TestClaimsSurviveABackupAndAnExportWithGaps(t *testing.T) {
 		slot, _, _ := strings.Cut(strings.TrimPrefix(line, `{"slot":"`), `"`)
 		name, rest, _ := strings.Cut(slot, `\u001fc`)
 		return strings.Contains(line, "verdict_export") || line != "" &&
-			map[byte]bool{'a': rest == "", 'b': name != "b1" || rest != "", 'c': name == "c1", 'd': name == "d1", 'e': len(rest) != 8, 'f': len(rest) != 8}[name[0]]
+			map[byte]bool{'a': rest == "", 'b': name != "b/1" || rest != "", 'c': name == "c/1", 'd': name == "d/1", 'e': len(rest) != 8, 'f': len(rest) != 8}[name[0]]
 	})
 	old.check(os.WriteFile(filepath.Join(dir, "gaps"), []byte(strings.Join(lines, "")), 0o600))
 	gapped := startSite(t, local.Config{Nodes: 3, Groups: 2})
 	gapped.run(0, "import", filepath.Join(dir, "gaps"))
-	gapped.claims("rival", "a", nil, "a1")
-	gapped.claims("rival", "b", nil, "b1")
-	gapped.claims("b", "b", nil, "b1", "b2")
-	gapped.claims("c", "c", nil, "c1", "c2")
-	gapped.claims("rival", "c", nil, "c1")
-	gapped.claims("rival", "rival", nil, "d1")
-	gapped.claims("d", "", client.ErrRetired, "d1", "d2")
-	gapped.claims("rival", "rival", nil, "e1")
-	gapped.claims("e", "rival", nil, "e1", "e2")
-	gapped.claims("rival", "rival", nil, "e2")
-	gapped.claims("f", "f", nil, "f1", "f2")
+	gapped.claims("rival", "a", nil, "a/1")
+	gapped.claims("rival", "b", nil, "b/1")
+	gapped.claims("b", "b", nil, "b/1", "b/2")
+	gapped.claims("c", "c", nil, "c/1", "c/2")
+	gapped.claims("rival", "c", nil, "c/1")
+	gapped.claims("rival", "rival", nil, "d/1")
+	gapped.claims("d", "", client.ErrRetired, "d/1", "d/2")
+	gapped.claims("rival", "rival", nil, "e/1")
+	gapped.claims("e", "rival", nil, "e/1", "e/2")
+	gapped.claims("rival", "rival", nil, "e/2")
+	gapped.claims("f", "f", nil, "f/1", "f/2")
 }

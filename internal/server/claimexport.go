@@ -14,7 +14,7 @@ func (a *api) withMissingHolders(ctx context.Context, prefix, after string, page
 	for i, d := range page {
 		slots[i] = d.Slot
 	}
-	missing, err := claim.MissingHolders(a.node.ClaimSlots(ctx), prefix, after, slots)
+	missing, err := claim.MissingHolders(a.node.ClaimSlots(ctx, func() {}), prefix, after, slots)
 	if err != nil {
 		return nil, fmt.Errorf("the holders of claimed names cannot be read: %w", err)
 	} else if len(missing) == 0 {

@@ -10,7 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/known"
 )
 
-// In these tests an import stands for a claim that has come only so far.
+// In these tests an import stands for a claim of release 0.4.0 that has come only so far.
 
 func TestKnownIssueADeadClaimWhoseLastNameIsRetiredBlocksItsOtherNames(t *testing.T) {
 	a, _, _ := startCluster(t)

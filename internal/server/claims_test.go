@@ -1,10 +1,12 @@
 package server_test
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
@@ -44,6 +46,26 @@ func TestAClaimGetsTheSameAnswerAtEveryNodeAndALosersNamesStayFree(t *testing.T)
 	a.read("y").isProblem(404, "undecided")
 	a.get("/v1/chains/y").isProblem(404, "undecided")
 	a.ask(put("/v1/slots/x%1Fc", "forged")).isProblem(400, "bad-name")
+}
+
+// Without an usher the rivals would each get some intents, and leave rows of them.
+func TestThirtyRivalsPutTheIntentsOfOneClaim(t *testing.T) {
+	t.Parallel()
+	a, b, c := startCluster(t)
+	eventually(t, "a race has left one intent on each name", func() bool { // a machine that stalls can defeat the usher
+		prefix := rand.Text() + "/"
+		var names []string
+		for i := range 30 {
+			names = append(names, fmt.Sprint(prefix, i))
+		}
+		var rivals sync.WaitGroup
+		for i := range 30 {
+			rivals.Go(func() { []*member{a, b, c}[i%3].claim(fmt.Sprint(i), names...) })
+		}
+		rivals.Wait()
+		lines := a.exportOf(prefix)
+		return strings.Count(lines, `\u001fc00000000"`) == len(names) && !strings.Contains(lines, `\u001fc00000001"`)
+	})
 }
 
 // The import stands for a claimant that has died after its intent. Its id is the lowest, so it is waited for.
@@ -112,7 +134,24 @@ func TestASealKeepsHoldersAndARetirementTakesOnlyItsOwnNames(t *testing.T) {
 	b.claim("C", "b", "z").is(201, wonBy("C"))
 }
 
-// fateUnderZ is the slot of a claim's fate, and winOf its value if that claim has won.
+func TestAClaimsSlotsShowNoOtherNameAndGoWithTheirPrefix(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	a.claim("A", "day/invoice/1", "day/payroll/1").is(201, wonBy("A"))
+	if lines := a.exportOf("day/invoice/"); strings.Contains(lines, "payroll") {
+		t.Errorf("the slots of one name show the other: %s", lines)
+	}
+	for _, order := range []string{"seal", "retire"} {
+		a.order("/v1/books/"+order+"?prefix=day/%F4%8F%BF%BF", "").has("names that stay")
+	}
+	a.finishOrder("seal", "day/")
+	b.claim("A", "day/invoice/1", "day/payroll/1").is(201, wonBy("A"))
+	b.claim("B", "day/invoice/2", "day/payroll/2").isProblem(410, "sealed")
+	a.finishOrder("retire", "day/")
+	eventually(t, "nothing is left", func() bool { return !strings.Contains(a.exportOf(""), `"slot"`) })
+}
+
+// fateUnderZ is the slot of a claim's fate as release 0.4.0 named it, and winOf its value if that claim has won.
 var fateUnderZ = "z\x1fc" + strings.Repeat("0", 40)
 
 func winOf(owner string) string {

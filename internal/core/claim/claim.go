@@ -3,13 +3,17 @@
 //   - format.go: a name has a row of intents and a holder, and each attempt of a claim has a fate
 //   - claim.go: the attempts of a claim
 //   - names.go: going along the intents of some names
+//   - row.go: finding the last of many intents or attempts
 //   - sealed.go: keeping a win that a seal has overtaken
 //
 // An intent points to the fate of an attempt. An attempt wins only if it has an intent on every name, and an intent is proposed
 // only after all earlier ones of its name have failed. So no two claims win one name. An attempt that is in the way is made to yield,
 // and its claim goes on with the next attempt. So a claim loses only to a holder.
 //
-// Nobody is told of a holder before the name's own slot for that has it, or the name is sealed and has a proof. So a name has one
+// A fate is shared: it is under a name that is sealed or retired only with all the claim's names. So it decides for each of them,
+// whatever happens to the others. A refusal rests on what cannot change, so it needs no such place, and is kept under the last name.
+//
+// Nobody is told of a holder before the name's own slot for that has it, or the name is sealed and its win will last. So a name has one
 // holder even if a restore has lost some of these slots, and keeps it until that name is retired.
 //
 // Any number of nodes may work on one claim at once. All they share is the slots.
@@ -20,6 +24,7 @@ import (
 	"slices"
 
 	"github.com/verdict-project/verdict/internal/core/chain"
+	"github.com/verdict-project/verdict/internal/core/paxos"
 )
 
 // MaxNames is the most names in a claim.
@@ -31,16 +36,25 @@ type Slots interface {
 	Do(ops ...chain.Op) ([]chain.Slot, error)
 	// Await gives a rival some time to decide a slot. It may return at any moment. An error says that the call has no such time left.
 	Await(slot string) error
+	// Queue lets a claim that is at work on one of the names go first. If it has waited for one, it returns the index of that name. It may
+	// return at any moment, and is only there to spare rivals from making each other yield.
+	Queue(id string, names []string) (shared int, waited bool)
+	// Leave tells those who queue that the claim has won.
+	Leave()
 }
 
 // ErrDamaged can only follow an import of lines that no cluster wrote.
 var ErrDamaged = errors.New("a slot of a claim has a value that no node writes; retire that name")
+
+// ErrSealing says that a seal has reached a claim's fate, and will soon reach its names.
+var ErrSealing = errors.New("the names of this claim are being sealed")
 
 // Claim asks for at least one name. The same Key, Owner and set of Names make the same claim.
 type Claim struct {
 	Key, Owner string
 	Identity   string // which is empty without TLS
 	Names      []string
+	Shares     bool                  // every node can read a shared fate; otherwise it is put under the last name
 	SHA256     func([]byte) [32]byte // which the core may not import
 }
 
@@ -50,85 +64,189 @@ type Answer struct {
 	Name, Owner string
 }
 
+// call is one copy of a claim at work.
+type call struct {
+	Claim // with its names sorted
+	slots Slots
+	all   names
+	win   record
+	// ending has the refusal, under the last name. It also has the fates, unless those are shared.
+	ending, fate *attempts
+}
+
+// attempts are the slots of a claim under one name. All before next have yielded.
+type attempts struct {
+	name, id string
+	next     uint32
+}
+
+func (a *attempts) slotOf(attempt uint32) string { return fateSlot(a.name, a.id, attempt) }
+func (a *attempts) slot() string                 { return a.slotOf(a.next) }
+
+func hasYielded(fate chain.Slot) bool { return fate.Value == yield }
+
+// pass goes on from an attempt that has yielded to the first that has not.
+func (a *attempts) pass(s Slots) error {
+	r := &row{slot: a.slotOf, last: a.next}
+	err := seek(s, hasYielded, r)
+	a.next = r.last + 1
+	return err
+}
+
 // Settle takes the claim to its end, from wherever any copy of it has stopped.
 func (c Claim) Settle(s Slots) (Answer, error) {
-	sorted := slices.Compact(slices.Sorted(slices.Values(c.Names)))
-	all, last := namesOf(sorted...), sorted[len(sorted)-1]
-	win := record{Outcome: Won, Claim: c.id(sorted), Owner: c.Owner, Identity: c.Identity}
-	for attempt := uint32(0); ; attempt++ {
-		slot := fateSlot(last, win.Claim, attempt)
-		if attempt > 0 { // so that a retry passes its old attempts without reading every name
-			if found, err := s.Do(chain.Op{Slot: slot}); err != nil {
-				return Answer{}, err
-			} else if found[0].Value == yield {
-				continue
-			}
+	c.Names = slices.Compact(slices.Sorted(slices.Values(c.Names)))
+	id, last := c.id(c.Names), c.Names[len(c.Names)-1]
+	k := call{Claim: c, slots: s, all: namesOf(c.Names...), ending: &attempts{name: last, id: id},
+		win: record{Outcome: Won, Claim: id, Owner: c.Owner, Identity: c.Identity}}
+	if k.fate = k.ending; c.Shares && len(c.Names) > 1 {
+		k.fate = &attempts{name: sharedName(c.Names[0], last, id), id: id}
+	}
+	for awaited := false; ; {
+		ending, fate, err := k.read()
+		if err == nil && ending.State == chain.Undecided && fate.State == chain.Undecided {
+			ending, fate, err = k.try()
 		}
-		found, err := all.readHolders(s, chain.Op{Slot: slot})
-		if err == nil && found[0].State == chain.Undecided {
-			found, err = all.try(s, slot, win)
+		switch {
+		case err != nil:
+		case hasYielded(ending):
+			err = k.ending.pass(s)
+		case fate.State == chain.Decided && !hasYielded(fate):
+			return k.conclude(fate)
+		case ending.State != chain.Undecided:
+			return k.conclude(ending)
+		case hasYielded(fate):
+			err = k.fate.pass(s)
+		case fate.State == chain.Gone:
+			return k.conclude(fate)
+		case fate.State == chain.Void && awaited:
+			err = ErrSealing
+		case fate.State == chain.Void: // only the last name's seal gives every copy the same answer
+			err, awaited = s.Await(k.ending.slot()), true
 		}
 		if err != nil {
 			return Answer{}, err
 		}
-		switch fate, err := recordIn(found[0]); {
-		case err != nil:
-			return Answer{}, err
-		case fate.Outcome == yielded:
-		case fate.Outcome == Won:
-			return c.confirm(s, all, fate)
-		case !slices.ContainsFunc(all, func(n *name) bool { return n.stands.Claim != win.Claim }): // a restore has lost only its fate
-			return c.confirm(s, all, all[0].stands)
-		case found[0].State == chain.Gone:
-			return Answer{Outcome: Retired, Name: last}, nil
-		case found[0].State == chain.Void: // so the last name is sealed, and gives every copy the same answer
-			return all.refuse(s, win.Claim, Answer{Outcome: Sealed, Name: last})
-		case fate.Name >= len(all):
-			return Answer{}, ErrDamaged
-		default:
-			return all.refuse(s, win.Claim, Answer{Outcome: fate.Outcome, Name: sorted[fate.Name]})
-		}
 	}
 }
 
-// try puts an attempt's intents on the names, proposes its fate, and returns what that slot then holds.
-func (all names) try(s Slots, slot string, win record) (_ []chain.Slot, err error) {
-	stops := func(n *name) bool { return n.stands.Outcome != Free && n.stands.Claim != win.Claim }
+// read learns the holders, and the slots of the current attempt.
+func (k *call) read() (ending, fate chain.Slot, _ error) {
+	found, err := k.all.readHolders(k.slots, slices.Compact([]chain.Op{{Slot: k.ending.slot()}, {Slot: k.fate.slot()}})...)
+	if err != nil {
+		return ending, fate, err
+	}
+	return found[0], found[len(found)-1], nil
+}
+
+// try puts an attempt's intents on the names, and proposes its fate or a refusal. It returns what it has learnt of those two slots,
+// which is nothing if it has waited for another claim.
+func (k *call) try() (ending, fate chain.Slot, err error) {
+	s, all := k.slots, k.all
+	stops := func(n *name) bool { return n.stands.Outcome != Free && n.stands.Claim != k.win.Claim }
 	err = all.open(true).look(s) // an intent from before a seal must not win after it
-	for left := all.open(false); err == nil && len(left) > 0 && !slices.ContainsFunc(all, stops); {
-		left, err = left.step(s, slot+win.Owner)
+	left := all.open(false)
+	begins := err == nil && len(left) > 0 && !slices.ContainsFunc(all, stops)
+	if begins {
+		if shared, waited := s.Queue(k.win.Claim, k.Names); waited {
+			return ending, fate, k.concede(shared)
+		}
+	}
+	for err == nil && len(left) > 0 && !slices.ContainsFunc(all, stops) {
+		left, err = left.step(s, k.fate.slot()+k.Owner)
 	}
 	if err != nil {
-		return nil, err
+		return ending, fate, err
 	}
-	fate := win
+	var ops []chain.Op
 	if stop := slices.IndexFunc(all, stops); stop >= 0 {
-		if fate = (record{Outcome: all[stop].stands.Outcome, Name: stop}); fate.Outcome == Won {
-			fate.Outcome = Lost
-		} else if fate.Outcome == CutShort {
-			fate.Outcome = Sealed
+		refusal := record{Outcome: all[stop].stands.Outcome, Name: stop}
+		if refusal.Outcome == Won {
+			refusal.Outcome = Lost
+		} else if refusal.Outcome == CutShort {
+			refusal.Outcome = Sealed
 		}
-	} else if own := all.heldBy(win.Claim); own >= 0 { // it has won before, perhaps as another identity
-		fate = all[own].stands
+		if ops = append(ops, chain.Op{Slot: k.ending.slot(), Value: refusal.encode()}); begins && k.fate != k.ending {
+			ops = append(ops, chain.Op{Slot: k.fate.slot(), Value: yield}) // so that nobody waits for its intents
+		}
+	} else {
+		win := k.win
+		if own := all.heldBy(win.Claim); own >= 0 { // it has won before, perhaps as another identity
+			win = all[own].stands
+		}
+		if k.fate != k.ending {
+			win.Owner = "" // which is erased with the names
+		}
+		ops = append(ops, chain.Op{Slot: k.fate.slot(), Value: win.encode()})
 	}
-	return s.Do(chain.Op{Slot: slot, Value: fate.encode()})
+	found, err := s.Do(ops...)
+	for i, slot := range found {
+		if ops[i].Slot == k.ending.slot() {
+			ending = slot
+		}
+		if ops[i].Slot == k.fate.slot() {
+			fate = slot
+		}
+	}
+	return ending, fate, err
 }
 
-// refuse completes the answer to a claim that has failed. It first looks at the free names, which releases the claim's intents.
-func (all names) refuse(s Slots, id string, refusal Answer) (Answer, error) {
-	if err := all.open(false).look(s); err != nil {
-		return Answer{}, err
+// concede stores the refusal if a rival has won one of the names. It does so while that rival still writes its holders, or the losers
+// would be a flush later than the winner.
+func (k *call) concede(index int) error {
+	fate, err := lastFate(k.slots, k.Names[index])
+	if err == nil && fate.Outcome == Won && fate.Claim != k.win.Claim {
+		_, err = k.slots.Do(chain.Op{Slot: k.ending.slot(), Value: record{Outcome: Lost, Name: index}.encode()})
 	}
-	switch now, err := Holder(s, refusal.Name); {
+	return err
+}
+
+// conclude returns the answer that follows from the slot that has ended the claim.
+func (k *call) conclude(end chain.Slot) (Answer, error) {
+	switch fate, err := recordIn(end); {
 	case err != nil:
 		return Answer{}, err
-	case all.heldBy(id) >= 0: // it had won before a restore, so it must not be told that it holds none
-	case now.Outcome == Won:
-		return Answer{Lost, now.Name, now.Owner}, nil
-	case refusal.Outcome == Sealed && now.Outcome != Retired:
-		return refusal, nil
+	case fate.Outcome == Won:
+		k.slots.Leave()
+		fate.Owner = k.Owner
+		return k.confirm(k.slots, k.all, fate)
+	case !slices.ContainsFunc(k.all, func(n *name) bool { return n.stands.Claim != k.win.Claim }): // a restore has lost only its fate
+		return k.confirm(k.slots, k.all, k.all[0].stands)
+	case end.State == chain.Gone:
+		return Answer{Outcome: Retired, Name: k.ending.name}, nil
+	case end.State == chain.Void: // so the last name is sealed, and gives every copy the same answer
+		last, err := standing(k.slots, k.ending.name)
+		if err != nil {
+			return Answer{}, err
+		} else if last.Claim == k.win.Claim {
+			return k.confirm(k.slots, k.all, last)
+		}
+		k.all[len(k.all)-1].stands = last
+		return k.refuse(Sealed, k.all[len(k.all)-1])
+	case fate.Name >= len(k.all):
+		return Answer{}, ErrDamaged
+	default:
+		return k.refuse(fate.Outcome, k.all[fate.Name])
 	}
-	return Answer{Outcome: Retired, Name: refusal.Name}, nil
+}
+
+// refuse completes the answer to a claim that has failed. It first looks at the free names, which releases the intents that need it.
+func (k *call) refuse(why Outcome, cause *name) (_ Answer, err error) {
+	err = k.all.open(false).look(k.slots)
+	now := cause.stands
+	if err == nil && now.Outcome != Won {
+		now, err = standing(k.slots, cause.name)
+	}
+	switch {
+	case err != nil:
+		return Answer{}, err
+	case k.all.heldBy(k.win.Claim) >= 0 || now.Claim == k.win.Claim: // it had won before a restore, so it must not be told that it holds none
+	case now.Outcome == Won:
+		return Answer{Lost, cause.name, now.Owner}, nil
+	case why == Sealed && now.Outcome != Retired:
+		return Answer{Outcome: Sealed, Name: cause.name}, nil
+	}
+	return Answer{Outcome: Retired, Name: cause.name}, nil
 }
 
 // confirm makes a claim that has won the holder of each name. It trusts no name to be so already.
@@ -150,21 +268,27 @@ func (c Claim) confirm(s Slots, all names, win record) (Answer, error) {
 			return Answer{Outcome: Retired, Name: n.name}, nil
 		}
 	}
-	switch {
-	case win.Identity == c.Identity || win.Identity == "": // as with a slot, a key from before TLS belongs to whoever has it
+	switch paxos.Whose(c.Identity, win.Identity) {
+	case paxos.Own:
 		return Answer{Outcome: Won, Owner: win.Owner}, nil
-	case c.Identity == "":
+	case paxos.Unknown:
 		return Answer{Outcome: KeyReused}, nil
+	default:
+		return Answer{Lost, all[0].name, win.Owner}, nil
 	}
-	return Answer{Lost, all[0].name, win.Owner}, nil
 }
 
 // Holder says how a name stood at some time during the call: Free, Won, Sealed, CutShort or Retired.
 func Holder(s Slots, name string) (Answer, error) {
+	stands, err := standing(s, name)
+	return Answer{stands.Outcome, name, stands.Owner}, err
+}
+
+func standing(s Slots, name string) (record, error) {
 	one := namesOf(name)
 	_, err := one.readHolders(s)
 	if err == nil {
 		err = one.open(one[0].sealed).look(s)
 	}
-	return Answer{one[0].stands.Outcome, name, one[0].stands.Owner}, err
+	return one[0].stands, err
 }

@@ -76,9 +76,38 @@ func fateSlot(last, id string, attempt uint32) string {
 	return fmt.Sprintf("%s%s%s%08x", last, chain.ClaimTag, id, attempt)
 }
 
+// sharedName returns the name under which a claim's attempts have their fates. It is the part that the first and the last of its
+// names have in common, and then a suffix that sorts after them all. So a span holds it only if it holds every one of those names,
+// and no intent outlives its fate. The common part ends at a delimiter, since a date that it cut off might not be one in the names.
+func sharedName(first, last, id string) string {
+	n := 0
+	for n < min(len(first), len(last), maxCommon) && first[n] == last[n] {
+		n++
+	}
+	for n > 0 && (!isDelimiter(last[n-1]) || last[n:] >= proofName) {
+		n--
+	}
+	return last[:n] + proofName + id[:spreadDigits]
+}
+
+// maxCommon keeps a shared name within the length of a name, and spreadDigits spread those of one prefix over the groups.
+const maxCommon, spreadDigits = 256, 4
+
+func isDelimiter(b byte) bool {
+	return b < 0x80 && (b < '0' || b > '9') && (b|0x20 < 'a' || b|0x20 > 'z')
+}
+
+// isShared reports whether the slot of a fate is under a [sharedName].
+func isShared(fate string) bool {
+	name, _ := chain.NameOf(fate)
+	return strings.HasSuffix(name, proofName+idIn(fate)[:spreadDigits])
+}
+
 // proofName has the proofs of wins that a seal has overtaken: see sealed.go. It begins with the last character of Unicode,
 // so that no ordinary prefix or bound covers it.
-const proofName = "\U0010FFFFverdict-claims"
+const proofName = lastCharacter + "verdict-claims"
+
+const lastCharacter = "\U0010FFFF"
 
 func proofSlot(fate string) string { return holderSlot(proofName) + fate[len(fate)-fateDigits:] }
 

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"testing"
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/internal/core/chain"
@@ -20,27 +21,66 @@ import (
 // The package's calls block. So at each step the model runs a node's call again from its start, with the results so far.
 
 // A task is a claim such as "A:xy", whose owner and key are A and whose names are x and y, or the question "?x".
+// "A;xy" is the same claim, at a node that does not share its fates.
 type task string
 
 func (t task) isClaim() bool { return t[0] != '?' }
-func (t task) names() string { return strings.TrimLeft(string(t[1:]), ":") }
+func (t task) names() string { return strings.TrimLeft(string(t[1:]), ":;") }
 func (t task) claim() Claim {
-	return Claim{Key: string(t[:1]), Owner: string(t[:1]), Names: strings.Split(t.names(), ""), SHA256: sha256.Sum256}
+	return Claim{Key: string(t[:1]), Owner: string(t[:1]), Names: strings.Split(t.names(), ""), Shares: t[1] == ':', SHA256: sha256.Sum256}
+}
+
+// same returns one task for all that are the same claim.
+func (t task) same() task { return task(strings.Replace(string(t), ";", ":", 1)) }
+
+// shared returns the name that has a claim's shared fates.
+func (t task) shared() string {
+	c := t.claim()
+	return sharedName(c.Names[0], c.Names[len(c.Names)-1], c.id(c.Names))
 }
 
 type scenario struct {
 	name string
 	// These claims are made first, one by one. One whose owner is D or later dies before it proposes its fate.
-	before  []task
-	nodes   [][]task
-	closes  string   // the name that may be sealed or retired
-	retires string   // the name that may be retired, if that is another
-	shuts   []string // further names that a seal of everything reaches, each at its own time
-	budgets map[string]int
-	goals   []string
+	before   []task
+	nodes    [][]task
+	closes   string   // the name that may be sealed or retired
+	retires  string   // the name that may be retired, if that is another
+	shuts    []string // further names that a seal of everything reaches, each at its own time
+	queues   bool     // each call waits for the usher once
+	attempts byte     // in place of maxAttempts
+	budgets  map[string]int
+	goals    []string
 }
 
 func (s *scenario) retirable() string { return cmp.Or(s.retires, s.closes) }
+
+// allShare reports whether every claim shares its fates. Nothing then excuses a name that is stranded, or a claim that is cut short.
+func (s *scenario) allShare() bool {
+	return !strings.Contains(fmt.Sprint(s.before, s.nodes), ";")
+}
+
+// unshared returns the scenario with no claim that shares its fates.
+func (s scenario) unshared() scenario {
+	change := func(tasks []task) (changed []task) {
+		for _, t := range tasks {
+			changed = append(changed, task(strings.Replace(string(t), ":", ";", 1)))
+		}
+		return changed
+	}
+	s.name, s.before, s.nodes = s.name+"-unshared", change(s.before), slices.Clone(s.nodes)
+	for i := range s.nodes {
+		s.nodes[i] = change(s.nodes[i])
+	}
+	return s
+}
+
+// narrowRows has a test probe rows with few reads, each of which multiplies the states.
+func narrowRows(t *testing.T, narrow ...uint32) {
+	wide := strides
+	strides = narrow
+	t.Cleanup(func() { strides = wide })
+}
 
 // maxAttempts bounds the search: a claim that is always quicker than its rival can be made to yield for ever. Its node then dies.
 const maxAttempts = 3
@@ -55,7 +95,7 @@ type world struct {
 	late            map[chain.Op]bool // the proposals that may still win
 	nodes           []node
 
-	began, hurried bool // a call has begun; a wait has ended early, or a claimant has died
+	began, hurried bool // a call has begun; a wait has ended early, a claimant has died, or its copies differ
 	lost           int  // slots, by a restore before the first call
 	answers        map[task]Answer
 	settled        map[task]bool     // it was answered before the retirement
@@ -82,6 +122,7 @@ var errWaits = errors.New("no result yet")
 type replay struct {
 	results []chain.Slot
 	ops     []chain.Op
+	queues  bool
 }
 
 func (r *replay) Do(ops ...chain.Op) (found []chain.Slot, _ error) {
@@ -91,9 +132,17 @@ func (r *replay) Do(ops ...chain.Op) (found []chain.Slot, _ error) {
 	if r.ops != nil {
 		return nil, errWaits
 	}
-	found, r.results = r.results[:len(ops)], r.results[len(ops):]
+	found, r.results = slices.Clone(r.results[:len(ops)]), r.results[len(ops):]
 	return found, nil
 }
+
+// Queue lets every claim go at once, which is the worst that an usher can do. In some scenarios each call first waits, for any time.
+func (r *replay) Queue(_ string, names []string) (shared int, waited bool) {
+	waited, r.queues = r.queues, false
+	return len(names) - 1, waited
+}
+
+func (r *replay) Leave() {}
 
 func (r *replay) Await(slot string) error {
 	_, err := r.Do(chain.Op{Slot: slot, Value: waiting})
@@ -107,7 +156,9 @@ type direct struct {
 	rounds *int
 }
 
-func (d direct) Await(string) error { return nil }
+func (d direct) Queue(string, []string) (int, bool) { return 0, false }
+func (d direct) Leave()                             {}
+func (d direct) Await(string) error                 { return nil }
 func (d direct) Do(ops ...chain.Op) (found []chain.Slot, _ error) {
 	*d.rounds += min(len(ops), 1)
 	for _, op := range ops {
@@ -124,12 +175,12 @@ func (s *scenario) system() *check.System {
 	maps.Copy(budgets, s.budgets)
 	for _, t := range slices.Concat(s.before, slices.Concat(s.nodes...)) {
 		if c := t.claim(); t.isClaim() {
-			ids[t] = c.id(c.Names)
+			ids[t.same()] = c.id(c.Names)
 		}
 	}
 	return &check.System{Name: s.name, Nodes: []string{"cluster"}, Budgets: budgets, Goals: s.goals, IgnoreCapacity: true, NewNode: func(int) check.Node {
 		w := &world{scenario: s, ids: ids, slots: map[string]string{}, shut: map[string]bool{}, late: map[chain.Op]bool{}, nodes: make([]node, len(s.nodes)),
-			answers: map[task]Answer{}, settled: map[task]bool{}, told: map[string]string{}, hurried: len(s.before) > 0}
+			answers: map[task]Answer{}, settled: map[task]bool{}, told: map[string]string{}, hurried: len(s.before) > 0 || strings.HasPrefix(s.name, "upgrade")}
 		for _, t := range s.before {
 			if a, err := t.claim().Settle(direct{w, t[0] >= 'D', new(int)}); err == nil {
 				w.judgeClaim(t, a, false)
@@ -155,7 +206,7 @@ func (w *world) isAwaited(op chain.Op) bool {
 	}
 	id := idIn(op.Slot)
 	for i := range w.nodes {
-		if w.ids[w.taskOf(i)] == id {
+		if t := w.taskOf(i); w.ids[t.same()] == id && !w.shut[t.shared()] {
 			return true
 		}
 	}
@@ -238,7 +289,7 @@ func (w *world) Act(env *check.Env, action string) {
 			}
 		}
 		for t := range w.ids {
-			n.excused = n.excused || w.scenario.budgets["retire"] > 0 && strings.HasSuffix(string(t), w.scenario.retirable()) && !w.settled[t]
+			n.excused = n.excused || !w.scenario.allShare() && w.scenario.budgets["retire"] > 0 && strings.HasSuffix(string(t), w.scenario.retirable()) && !w.settled[t]
 		}
 		w.run(env, i)
 	case "crash", "die":
@@ -279,6 +330,10 @@ func (w *world) peek(slot string) chain.Slot {
 func (w *world) carryOut(op chain.Op) chain.Slot {
 	if op.Value != "" && w.peek(op.Slot).State == chain.Undecided {
 		require(chain.IsSlot(op.Slot), "an export would leave out %q", op.Slot)
+		if name, _ := chain.NameOf(op.Slot); w.scenario.allShare() {
+			other, _, points := strings.Cut(op.Value, chain.ClaimTag)
+			require(!points || other == name || strings.HasPrefix(other, proofName), "a slot of %s shows the name %s", name, other)
+		}
 		w.slots[op.Slot] = op.Value
 		w.judgeSlots(op)
 	}
@@ -296,7 +351,7 @@ func (w *world) goOn(env *check.Env, i int) {
 // run takes a node's call as far as its results go. If it ends there, its answer is judged.
 func (w *world) run(env *check.Env, i int) {
 	n, t := &w.nodes[i], w.taskOf(i)
-	slots := &replay{results: n.results}
+	slots := &replay{results: n.results, queues: w.scenario.queues}
 	var a Answer
 	var err error
 	if t.isClaim() {
@@ -305,9 +360,14 @@ func (w *world) run(env *check.Env, i int) {
 		a, err = Holder(slots, t.names())
 	}
 	if slots.ops != nil {
-		slot := slots.ops[len(slots.ops)-1].Slot
-		if id, attempt := idIn(slot), slot[len(slot)-1]-'0'; id == "" || attempt < maxAttempts {
-			if id == w.ids[t] && attempt > 0 {
+		var attempt byte
+		for _, op := range slots.ops {
+			if name, _ := chain.NameOf(slots.ops[0].Slot); slots.ops[0].Slot == holderSlot(name) && idIn(op.Slot) != "" { // an attempt begins
+				attempt = max(attempt, op.Slot[len(op.Slot)-1]-'0')
+			}
+		}
+		if attempt < cmp.Or(w.scenario.attempts, maxAttempts) {
+			if attempt > 0 {
 				env.Reach("a second attempt")
 			}
 			n.ops, n.found, n.done = slots.ops, make([]chain.Slot, len(slots.ops)), 0
@@ -320,6 +380,8 @@ func (w *world) run(env *check.Env, i int) {
 			return
 		}
 		w.hurried = true
+	} else if errors.Is(err, ErrSealing) {
+		require(w.shut[t.shared()], "%s waits for a seal that has not begun", t)
 	} else if require(err == nil, "a call fails: %v", err); t.isClaim() {
 		env.Reach(fmt.Sprintf("%c %s", t[0], a.Outcome))
 		require(!n.sealed || a.Outcome != Won || w.lost > 0, "%s has won a name that was sealed before the call", t)
@@ -355,8 +417,11 @@ func (w *world) winners(name string) (owners []string) {
 }
 
 func (w *world) judgeSlots(latest chain.Op) {
-	if id := idIn(latest.Slot); id != "" && strings.Contains(latest.Value, string(yielded)) && !w.hurried && w.sealed == "" {
-		require(id != slices.Min(slices.Collect(maps.Values(w.ids))), "the first claim yields, though no wait has ended early")
+	if id := idIn(latest.Slot); id != "" && strings.Contains(latest.Value, string(yielded)) && !w.hurried && w.sealed+w.retired == "" && len(w.shut) == 0 {
+		for t, first := range w.ids {
+			beaten := slices.ContainsFunc(t.claim().Names, func(name string) bool { return len(w.winners(name)) > 0 })
+			require(id != first || beaten || id != slices.Min(slices.Collect(maps.Values(w.ids))), "the first claim yields, though no wait has ended early")
+		}
 	}
 	for t := range w.ids {
 		for _, name := range t.claim().Names {
@@ -376,7 +441,9 @@ func (w *world) tell(name, owner string) {
 }
 
 // mayBeCut reports whether a seal may have left a name's win without a proof.
-func (w *world) mayBeCut(name string) bool { return name == w.sealed && w.shut[proofName] }
+func (w *world) mayBeCut(name string) bool {
+	return name == w.sealed && w.shut[proofName] && !w.scenario.allShare()
+}
 
 func (w *world) tellCut(name string) {
 	require(w.mayBeCut(name) && len(w.winners(name)) > 0, "%s is cut short for no reason", name)
@@ -385,7 +452,7 @@ func (w *world) tellCut(name string) {
 }
 
 func (w *world) judgeClaim(t task, a Answer, excused bool) {
-	switch a.Outcome {
+	switch t = t.same(); a.Outcome {
 	case Won:
 		for _, name := range t.claim().Names {
 			w.tell(name, string(t[:1]))
@@ -429,7 +496,7 @@ func (w *world) judgeHolder(a Answer, n *node) {
 		require(!n.sealed, "%s is called free, and was sealed", a.Name)
 		require(!n.held || w.lost > 1, "%s is called free, and had been won", a.Name)
 	default:
-		unheld := a.Name == w.sealed && len(w.winners(a.Name)) == 0 // it gets 410 either way: a known issue
+		unheld := a.Name == w.sealed && len(w.winners(a.Name)) == 0 && !w.scenario.allShare() // it gets 410 either way
 		require(a.Name == w.retired || w.retired != "" && (n.excused || unheld), "%s is called %s for no reason", a.Name, a.Outcome)
 	}
 }

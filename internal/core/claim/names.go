@@ -16,8 +16,7 @@ type name struct {
 	proof  string // the slot that shows the win, if an intent has led to it
 	next   uint32 // the intents before this one have failed,
 	unsure bool   // unless the last of them has a retired fate. Only a further intent can then show that it has failed.
-	owed   bool   // The last of them has failed, and is no release.
-	stride uint32 // how far skip reads ahead
+	owed   bool   // The last of them has failed, and its fate may be retired before this name.
 }
 
 type names []*name
@@ -77,8 +76,8 @@ func (ns names) takeHolders(found []chain.Slot) (err error) {
 	return nil
 }
 
-// look finds how the names stand by their intents. All of them must be sealed, or none. It puts a release after an intent that has
-// failed, so that the name stays free when that fate is retired.
+// look finds how the names stand by their intents. All of them must be sealed, or none. It puts a release after a failed intent
+// whose fate is not shared, so that the name stays free when that fate is retired.
 func (ns names) look(s Slots) (err error) {
 	for len(ns) > 0 && err == nil {
 		ns, err = ns.step(s, "")
@@ -98,6 +97,8 @@ func (ns names) step(s Slots, mine string) (left names, _ error) {
 		return op
 	})
 	if err != nil {
+		return nil, err
+	} else if err := ns.skip(s, found, mine); err != nil {
 		return nil, err
 	}
 	rivals := map[string]names{}
@@ -139,7 +140,7 @@ func (ns names) step(s Slots, mine string) (left names, _ error) {
 				n.stands, n.proof, held = fate, slot, append(held, n)
 			} else if fate.Outcome != Free {
 				n.unsure = found[i].State == chain.Gone
-				n.next, n.owed, left = n.next+1, !n.unsure, append(left, n)
+				n.next, n.owed, left = n.next+1, !n.unsure && !isShared(slot), append(left, n)
 			}
 		}
 	}
@@ -148,36 +149,45 @@ func (ns names) step(s Slots, mine string) (left names, _ error) {
 	} else if err := held.writeProofs(s); err != nil {
 		return nil, err
 	}
-	return left, left.skip(s)
+	return left, nil
 }
 
-// longRow is how many intents of a name are passed one by one.
-const longRow = 3
-
-// skip goes on to about the last intent of each long row, since every intent shows that those before it have failed.
-// Otherwise a name could have so many that no call would reach their end in time.
-func (ns names) skip(s Slots) error {
-	for _, n := range ns {
-		if n.next == longRow {
-			n.stride = 2
+// skip takes the names at which another's intent was found to their last intents, and changes found to match.
+func (ns names) skip(s Slots, found []chain.Slot, mine string) error {
+	decided := func(slot chain.Slot) bool { return slot.State == chain.Decided }
+	var rows []*row
+	var places []int
+	for i, n := range ns {
+		if decided(found[i]) && found[i].Value != mine {
+			slot := func(index uint32) string { return intentSlot(n.name, index) }
+			rows, places = append(rows, &row{slot: slot, last: n.next, found: found[i]}), append(places, i)
 		}
 	}
-	for {
-		if ns = slices.DeleteFunc(slices.Clone(ns), func(n *name) bool { return n.stride == 0 }); len(ns) == 0 {
-			return nil
-		}
-		found, err := ns.do(s, func(n *name) chain.Op { return chain.Op{Slot: intentSlot(n.name, n.next+n.stride)} })
-		if err != nil {
-			return err
-		}
-		for i, n := range ns {
-			if found[i].State == chain.Decided {
-				n.next, n.stride, n.unsure, n.owed = n.next+n.stride, 2*n.stride, false, false
-			} else {
-				n.stride /= 2
+	err := seek(s, decided, rows...)
+	for j, i := range places {
+		ns[i].next, found[i] = rows[j].last, rows[j].found
+	}
+	return err
+}
+
+// lastFate only reads. It returns the fate of a name's last intent, or nothing. Most names have one intent, so it tries that first.
+func lastFate(s Slots, name string) (fate record, _ error) {
+	found, err := s.Do(chain.Op{Slot: intentSlot(name, 0)})
+	for again := false; err == nil; again = true {
+		if slot, _ := splitIntent(found[0].Value); idIn(slot) != "" {
+			end, err := s.Do(chain.Op{Slot: slot})
+			if err != nil {
+				return fate, err
+			} else if fate, err = recordIn(end[0]); err != nil || fate.Outcome == Won {
+				return fate, err
 			}
 		}
+		if again {
+			break
+		}
+		err = namesOf(name).skip(s, found, "")
 	}
+	return record{}, err
 }
 
 // fates reads the fates of rivals, and with force makes the open ones yield. The claim with the lowest id is given time first,

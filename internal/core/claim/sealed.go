@@ -8,19 +8,26 @@ import (
 	"github.com/verdict-project/verdict/internal/core/seal"
 )
 
-// A seal can come between a name's intent and its holder. The claim may still win, and only its fate shows that, under another name.
-// So before anybody is told, the fate is copied to a slot that outlives that name: its proof. A proof has no owner, since it is
+// A seal can come between a name's intent and its holder. The claim may still win, and only its fate shows that. A shared fate lasts as
+// long as the name. But release 0.4.0 put every fate under the claim's last name, as this one does until the map allows shared fates.
+// Before anybody is told of such a win, its fate is copied to a slot that outlives that name: its proof. A proof has no owner, since it is
 // not erased with the names. The intent has that. If the proof's slot is sealed too, nobody is ever told of that holder.
 
-// Strands reports whether to retire a span could take the proofs of names that stay, or only some slots of a name. Such an order
-// must be refused.
+// Strands reports whether to retire a span could take the fates or proofs of names that stay, or only some slots of a name. Such an
+// order must be refused.
 func Strands(span seal.Span) bool {
-	return strings.Contains(span.Prefix, chain.ClaimTag) || span != seal.Prefix("") && span.Contains(holderSlot(proofName))
+	return strings.Contains(span.Prefix, chain.ClaimTag) || span != seal.Prefix("") && span.Contains(holderSlot(proofName)) || Blocks(span)
 }
 
-// needsProof reports whether only a slot under another name shows the name's win.
+// Blocks reports whether a span could hold shared fates without their names. To seal it must be refused too.
+func Blocks(span seal.Span) bool {
+	_, rest, reserved := strings.Cut(span.Prefix, lastCharacter)
+	return reserved && strings.HasPrefix(proofName, lastCharacter+rest) || strings.Contains(span.Prefix, proofName)
+}
+
+// needsProof reports whether only a slot that may be retired before the name shows its win.
 func (n *name) needsProof() bool {
-	return n.sealed && n.proof != "" && !strings.HasPrefix(n.proof, holderSlot(n.name))
+	return n.sealed && n.proof != "" && !strings.HasPrefix(n.proof, holderSlot(n.name)) && !isShared(n.proof)
 }
 
 // writeProofs takes names whose intents have won, and leaves none of them held without the proof that it needs.
@@ -89,7 +96,7 @@ func MissingHolders(s Slots, prefix, after string, page []string) (map[string]ch
 			return nil, err
 		}
 		for _, n := range some {
-			if n.needsProof() {
+			if n.needsProof() || n.sealed && n.proof != "" && !strings.HasPrefix(n.proof, prefix) {
 				missing[first[n]] = chain.Op{Slot: holderSlot(n.name), Value: n.stands.encode()}
 			}
 		}
