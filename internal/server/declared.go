@@ -44,7 +44,7 @@ const slotWorkBytes = 2 << 10
 type working struct {
 	declared
 	req  node.Request // as which it is timed and counted
-	seat seat
+	seat *seat        // nil unless it needs one
 	do   func() node.Result
 	// until is the end of its wait.
 	until time.Time

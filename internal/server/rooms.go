@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -19,41 +20,80 @@ const (
 	largeRoom, smallRoom, smallCall = 2 * claim.MaxNames, 2048, 32
 	// roomWait is how long a new call waits for room. Most of its time must be left for its work.
 	roomWait = 250 * time.Millisecond
+	// seatLook is longer than a step of the largest call takes on sound nodes with time to spare.
+	seatLook = 100 * time.Millisecond
 )
 
-type rooms struct{ small, large *semaphore.Weighted }
+type rooms struct {
+	small, large *semaphore.Weighted
+	queueing     func() bool // for processors or links
+}
 
-func newRooms() rooms {
-	return rooms{semaphore.NewWeighted(int64(smallRoom * node.Scale())), semaphore.NewWeighted(int64(largeRoom * node.Scale()))}
+func newRooms(queueing func() bool) rooms {
+	return rooms{semaphore.NewWeighted(int64(smallRoom * node.Scale())), semaphore.NewWeighted(int64(largeRoom * node.Scale())), queueing}
 }
 
 // A seat is one call's share of a room.
 type seat struct {
-	room  *semaphore.Weighted
-	slots int64
-	taken bool
+	room     *semaphore.Weighted
+	slots    int64
+	queueing func() bool
+
+	mu    sync.Mutex
+	timer *time.Timer // nil unless it is taken
 }
 
-func (rs rooms) seatFor(slots int) seat {
+func (rs rooms) seatFor(slots int) *seat {
 	if slots <= smallCall {
-		return seat{room: rs.small, slots: int64(slots)}
+		return &seat{room: rs.small, slots: int64(slots), queueing: rs.queueing}
 	}
-	return seat{room: rs.large, slots: int64(slots)}
+	return &seat{room: rs.large, slots: int64(slots), queueing: rs.queueing}
 }
 
 // take reports whether there was room in time.
 func (s *seat) take(ctx context.Context, within time.Duration) bool {
-	if s.taken = s.room.TryAcquire(s.slots); !s.taken {
+	if !s.room.TryAcquire(s.slots) {
 		ctx, cancel := context.WithTimeout(ctx, within)
 		defer cancel()
-		s.taken = s.room.Acquire(ctx, s.slots) == nil
+		if s.room.Acquire(ctx, s.slots) != nil {
+			return false
+		}
 	}
-	return s.taken
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.timer = time.AfterFunc(seatLook, s.leaveIfOnlyWaiting)
+	return true
 }
 
+// leaveIfOnlyWaiting keeps a call that waits for a slow disk or a long link from keeping out the calls of other groups.
+func (s *seat) leaveIfOnlyWaiting() {
+	if !s.queueing() {
+		s.leave()
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.timer != nil {
+		s.timer.Reset(seatLook)
+	}
+}
+
+func (s *seat) isTaken() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.timer != nil
+}
+
+// leave does nothing for the nil seat, or one that is not taken.
 func (s *seat) leave() {
-	if s.taken {
-		s.taken = false
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.timer != nil {
+		s.timer.Stop()
+		s.timer = nil
 		s.room.Release(s.slots)
 	}
 }

@@ -1,7 +1,9 @@
 package server
 
 import (
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/claim"
@@ -11,20 +13,27 @@ import (
 // RecipePatterns is for the tests that walk that table.
 var RecipePatterns = recipePatterns
 
-func TestLargeCallsAreBoundedAndKeepOutNoSmallOne(t *testing.T) {
-	rs := newRooms()
-	seats := make([]seat, largeRoom*node.Scale()/claim.MaxNames)
-	for i := range seats {
-		if seats[i] = rs.seatFor(claim.MaxNames); !seats[i].take(t.Context(), 0) {
-			t.Fatal("no room for call", i)
+func TestLargeCallsAreBoundedWhileTheNodesAreBusyAndKeepOutNoSmallOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var spare atomic.Bool
+		rs := newRooms(func() bool { return !spare.Load() })
+		fill := func() (seats []*seat) {
+			for i := range largeRoom * node.Scale() / claim.MaxNames {
+				if seats = append(seats, rs.seatFor(claim.MaxNames)); !seats[i].take(t.Context(), roomWait) {
+					t.Fatal("no room for call", i)
+				}
+			}
+			return seats
 		}
-	}
-	large, small := rs.seatFor(smallCall+1), rs.seatFor(smallCall)
-	if large.take(t.Context(), time.Millisecond) || !small.take(t.Context(), 0) {
-		t.Errorf("beside a full room, a large call got in: %t, and a small one: %t", large.taken, small.taken)
-	}
-	large.leave() // which it had not entered
-	if seats[0].leave(); !large.take(t.Context(), 0) {
-		t.Error("the seat that was left is not free")
-	}
+		seats, large, small := fill(), rs.seatFor(smallCall+1), rs.seatFor(smallCall)
+		if large.take(t.Context(), time.Second) || large.isTaken() || !small.take(t.Context(), 0) {
+			t.Error("beside a full room a large call has got in, or a small one has not")
+		}
+		if seats[0].leave(); !large.take(t.Context(), 0) {
+			t.Error("the seat that was left is not free")
+		}
+		spare.Store(true) // so those that are left only wait, as for a slow disk
+		fill()
+		time.Sleep(time.Second)
+	})
 }
