@@ -282,9 +282,6 @@ func (n *Node) IsBehind() bool {
 	return n.mesh.IsQueueing() || n.admission.lined.Load()
 }
 
-// IsQueueing reports whether calls wait for the processors of most nodes, or the links to them.
-func (n *Node) IsQueueing() bool { return n.mesh.IsQueueing() }
-
 // IsRefusing reports whether small calls for this node's replicas come faster than they are decided, and are refused as they arrive.
 func (n *Node) IsRefusing() bool { return n.admission.refusing.Load() }
 

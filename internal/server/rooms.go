@@ -26,18 +26,18 @@ const (
 
 type rooms struct {
 	small, large *semaphore.Weighted
-	queueing     func() bool // for processors or links
+	busy         func() bool // processors or links are short
 }
 
-func newRooms(queueing func() bool) rooms {
-	return rooms{semaphore.NewWeighted(int64(smallRoom * node.Scale())), semaphore.NewWeighted(int64(largeRoom * node.Scale())), queueing}
+func newRooms(busy func() bool) rooms {
+	return rooms{semaphore.NewWeighted(int64(smallRoom * node.Scale())), semaphore.NewWeighted(int64(largeRoom * node.Scale())), busy}
 }
 
 // A seat is one call's share of a room.
 type seat struct {
-	room     *semaphore.Weighted
-	slots    int64
-	queueing func() bool
+	room  *semaphore.Weighted
+	slots int64
+	busy  func() bool
 
 	mu    sync.Mutex
 	timer *time.Timer // nil unless it is taken
@@ -45,9 +45,9 @@ type seat struct {
 
 func (rs rooms) seatFor(slots int) *seat {
 	if slots <= smallCall {
-		return &seat{room: rs.small, slots: int64(slots), queueing: rs.queueing}
+		return &seat{room: rs.small, slots: int64(slots), busy: rs.busy}
 	}
-	return &seat{room: rs.large, slots: int64(slots), queueing: rs.queueing}
+	return &seat{room: rs.large, slots: int64(slots), busy: rs.busy}
 }
 
 // take reports whether there was room in time.
@@ -67,7 +67,7 @@ func (s *seat) take(ctx context.Context, within time.Duration) bool {
 
 // leaveIfOnlyWaiting keeps a call that waits for a slow disk or a long link from keeping out the calls of other groups.
 func (s *seat) leaveIfOnlyWaiting() {
-	if !s.queueing() {
+	if !s.busy() {
 		s.leave()
 		return
 	}

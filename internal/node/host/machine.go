@@ -70,6 +70,7 @@ type machine struct {
 	abstentions   abstentions
 	conditions    conditions
 	overloadedAt  atomic.Pointer[time.Time] // see noteQueueing
+	fullAt        atomic.Int64              // when its cores last had no time to spare, since host.began
 	orders        orders
 	gate          gate
 	inquiries     sync.Map // the latest inquiry, by node
