@@ -33,11 +33,21 @@ Five one-core nodes served 44 claims of 1,000 names a second. They were offered 
 Now none of that tenant's 13,835 proposals was late, and the longest took 116 ms. The claims were normal 9 s after the surge. **The goal was 2 s.** The Go client keeps asking for its backlog, 330 claims, and the
 spare capacity is 22 a second, so only shedding it would be quicker.
 
-The bound is fixed, at two of the largest claims for every two threads. Over long links, where a claim mostly waits, that allows fewer of them than the processors could serve.
+The bound is two of the largest claims for every two threads. At first a claim kept its seat while it waited for a slow disk, and [kept out the claims of sound groups](bugs/slow-claims-kept-out-others.md).
+So a claim now gives its seat up after 100 ms, unless the nodes are short of time. These are three runs of each, in turn, on ten quiet cores. The load is half of the capacity that each run first measures.
+
+| a claim keeps its seat | capacity, claims a second | in time from 16 s to 36 s after the surge |
+|---|---|---|
+| always | 42, 72, 78; and 43, 78, 68 | all, in each run |
+| while echoes queue | 86, 75, 80 | 20%, 96%, all |
+| while echoes queue, or this node's cores are full (chosen) | 70, 71, 85 | all, all, 94% |
+
+Echoes go ahead of calls, so they show no queue in such a surge. In all these runs the backlog took 5 to over 14 s to clear, and no plain proposal was late.
 
 ## What is left
 
-- Appends, `once` and elections are still admitted slot by slot. They need few slots at once, so a refusal wastes little.
+- Appends, `once` and elections are still admitted slot by slot. After three nodes had been frozen for 4 s at a third of the capacity, every call of `once` was in time from 8 s after the thaw, in six runs of six.
+  **Appends to one chain were not:** at 3,950 to 5,270 a second, 43%, 71%, 82%, 82%, 86% and all of them were in time from 8 s to 28 s after it. The cause is not found.
 - The rooms go in order of arrival, and not by identity.
 - Beats have no name, and are limited beside the gate.
 - The routes of slots, listings and administrators have a table of their own, in `server/routes.go`.

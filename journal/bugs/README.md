@@ -525,3 +525,4 @@ Found in release 0.2.0:
 - [Rival claims had no winner](rival-claims-had-no-winner.md)
 - [A race left names that no claim could take](a-race-left-names-that-no-claim-could-take.md)
 - [A claim's fate was under its last name](a-claims-fate-was-under-its-last-name.md)
+- [Claims that waited for a slow disk kept out those of sound groups](slow-claims-kept-out-others.md)

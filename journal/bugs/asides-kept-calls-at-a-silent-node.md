@@ -6,6 +6,6 @@
 
 **Cause.** The guesses were the detector's patience, a link's mark as lossy, and stand-ins. A dump of each node's beliefs, ten times a second, showed none of them. Both returned nodes were still *aside*, since they were copying what they had missed. `call.avoids` left a suspected node only if a majority was neither suspected nor aside, so every call for the two silent homes waited out its 500 ms. 0.3.0 had no stepping aside.
 
-**Fix.** A node is avoided if a majority is *better off than it*, and one that is aside is better off than one that is suspected (`canDoWithout`). A node also stops being aside once its majority has been silent for 250 ms, and not only when those links are down, so that Go clients come back to it. In two runs of the same scene, with the cheap HTTP/2 client on eight cores, that second's median was 4 and 10 ms, and no proposal was late.
+**Fix.** A node is avoided if a majority is *better off than it*, and one that is aside is better off than one that is suspected (`canDoWithout`). A node also stops being aside once its majority has been silent for 250 ms, and not only when those links are down, so that Go clients come back to it. In two runs of the same scene, with the cheap HTTP/2 client on eight cores, that second's median was 4 and 10 ms, and no proposal was late. In six runs with the stock client on twelve cores it was 8 to 71 ms, and none was late. But in one of those the next seconds' medians were 295 to 602 ms, so three nodes near their capacity can still keep a queue that callers will not wait for.
 
 **Test.** `TestCallsLeaveNodesThatAreCutOffWhileAnotherIsAside` and `TestANodeIsNotSparedByOthersThatHaveFallenSilent`. **Cost.** A node that is still cold becomes a home sooner when others fall silent. Its calls then take two phases.
