@@ -5,7 +5,7 @@
 `once` and elections each judged a silence in an HTTP handler, over a memory that no checker had seen. Tests found six faults there:
 [clocks](bugs/skewed-clocks-took-over-live-owners.md), [a dropped beat](bugs/dropped-beat-hastened-a-takeover.md), [a flood](bugs/flood-of-beats-kept-dead-leaders.md),
 [a divided majority](bugs/healthy-majority-deposed-a-leader.md), [a term that came back](bugs/ended-term-was-held-again.md), and [two leaders](bugs/repeated-campaign-won-beside-a-rival.md).
-Packages `silence` and `election` now have the rules. Of each table below, only the row in bold was built.
+Packages `silence` and `election` now have the rules. Of each table below, only the row in bold was built, unless it says otherwise.
 
 ## How old is a claim?
 
@@ -29,7 +29,14 @@ What is forgotten must count as just heard, or forgetting hastens a takeover. Bu
 ## Why is the end of a term stored, and a run's silence not?
 
 "Overdue" promises nothing, but "over" does. The entry is that of a resignation, so the format is the same.
-A sealed election can store nothing. There a term counts as held only while some keeper remembers a real beat, which can hasten no rival. A renewal that was under way can still bring it back.
+A sealed election can store nothing, and after restarts no keeper can tell a live term from a dead one.
+
+| option | verdict |
+|---|---|
+| held only while some keeper remembers a real beat | Built first. It [called live terms over, and brought them back](bugs/sealed-term-came-back.md). The model had been taught to excuse that. |
+| held for ever | It names a dead leader. |
+| the end in a slot outside the seal | `seal --all` covers that too, and no retirement of the prefix removes it. |
+| **never say "over"** | A look at a silent term gets `410`. A renewal always succeeds, since no rival can come. |
 
 ## The repeated campaign
 
@@ -47,7 +54,7 @@ And a copy of a campaign must not take an older copy's entry for its own, whose 
 ## Checking it
 
 `go test -tags heavy ./internal/core/silence ./internal/core/election` has two models. The first has three keepers whose clocks differ and jump, with restarts and floods.
-The second runs elections on keepers that do only what the first proves. Thirteen searches of up to 99,000 states are complete, and find seventeen planted bugs.
+The second runs elections on keepers that do only what the first proves. Thirteen searches of up to 99,000 states are complete, and find eighteen planted bugs.
 
 A wrong guess: the second model first dated each beat from when its request was sent, and so failed a sound design. A beat is never older than the read before it, and the confirmation depends on that.
 

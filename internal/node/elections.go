@@ -64,12 +64,6 @@ func (e *electionNode) Append(entry election.Entry, after uint64, begins bool) (
 }
 
 func (e *electionNode) Next(wait silence.Duration) (chain.State, error) {
-	if wait == 0 {
-		ctx, cancel := e.limited()
-		defer cancel()
-		found, err := chainSlots{e.node, ctx}.start([]Request{{Slot: e.nextSlot}})(0)
-		return found.State, err
-	}
 	found, err := SlotOf(e.visitor.Wait(Request{Slot: e.nextSlot, Wait: time.Duration(wait)}))
 	e.deadline = e.visitor.Deadline()
 	return found.State, err

@@ -121,6 +121,24 @@ func TestAnElectionKeepsToRightsAndIdentities(t *testing.T) {
 	reader.elect("GET", "shard/1").is(200, standing(1, true, "eu"))
 }
 
+func TestASealedElectionCallsNoTermOver(t *testing.T) {
+	t.Parallel()
+	a, b, c := startCluster(t)
+	a.elect("POST", "day/long?holder=eu&lease=1h&token="+aToken).has(`"term":1`)
+	a.elect("POST", "day/short?holder=eu&lease=1s&token="+aToken).has(`"term":1`)
+	eventually(t, "the order has ended", func() bool { return a.order("/v1/books/seal?prefix=day/", "").says(`"receipt"`) })
+	eventually(t, "the short term is silent", func() bool { return !b.elect("GET", "day/short").says(`"held":true`) })
+	b.elect("GET", "day/short").isProblem(410, "sealed")
+	b.elect("PUT", "day/short?token="+aToken).is(200, standing(1, true, "eu"))
+	for _, m := range []*member{a, b, c} { // so that no keeper remembers a beat
+		m.stop()
+		m.start()
+		eventually(t, "it answers", func() bool { return m.elect("GET", "day/long").StatusCode == 200 })
+	}
+	c.elect("GET", "day/long").is(200, standing(1, true, "eu"))
+	c.elect("PUT", "day/long?token="+aToken).is(200, standing(1, true, "eu"))
+}
+
 func TestASealedElectionGetsNoMoreTermsAndARetiredOneHasNoLeader(t *testing.T) {
 	t.Parallel()
 	a, b, _ := startCluster(t)

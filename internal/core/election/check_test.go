@@ -16,7 +16,7 @@ func TestNoScheduleBreaksAPromiseOfAnElection(t *testing.T) {
 		system("renewals", budgets{"tick": 2, "retry": 1, "renew": 1, "look": 1}, "renew 1 at 1", "renew 1 at 2", "not held"),
 		system("forgetting", budgets{"tick": 2, "renew": 1, "look": 2, "forget": 1}, "not held", "deposed"),
 		system("resigning", budgets{"tick": 2, "rival": 1, "retry": 1, "resign": 1}, "campaign 2 at 3", "not held"),
-		system("seal", budgets{"tick": 2, "renew": 1, "look": 1, "forget": 1, "seal": 1}, "not held", "deposed", "renew 1 at 1"),
+		system("seal", budgets{"tick": 2, "renew": 1, "look": 2, "forget": 1, "seal": 1}, "not held", "cannot tell", "deposed", "renew 1 at 1"),
 	} {
 		t.Run(s.Name, func(t *testing.T) {
 			if s.Name != "rivals" { // the smallest
@@ -37,8 +37,9 @@ func TestTheSearchFindsEachPlantedBug(t *testing.T) {
 		{"a repeated campaign only beats", "c.Won, err = c.amend(n, false);", "c.Won = true;", "repeats", early},
 		{"a copy takes another's entry for its own", "e.Attempt = c.Attempt", "", "repeats", early},
 		{"a renewal, whose attempt is 0, beats only the head", "Last: c.number + 1})\n}", "Last: c.number + map[bool]uint64{false: 1}[c.Attempt == \"0\"]})\n}", "renewals", early},
-		{"the end of a term is not stored", "ended, err := c.amend(n, true)", "ended, err := true, error(nil)", "forgetting", revived},
-		{"a sealed election forgets", "if next == chain.Void {\n\t\tc.left = 0", "if next == chain.Gone {\n\t\tc.left = 0", "seal", revived},
+		{"the end of a term is not stored", "return c.amend(n, true)", "return true, nil", "forgetting", revived},
+		{"a sealed election tells of an end that it cannot store", "return c.amend(n, true)", "ended, err := c.amend(n, true)\nif err == ErrSealed {\nreturn true, nil\n}\nreturn ended, err", "seal", revived},
+		{"a seal stops a late renewal", "err == ErrSealed {\n\t\tc.left", "false {\n\t\tc.left", "seal", "stops a renewal"},
 		{"an ended term is confirmed", "} else if !c.Held() {\n\t\treturn true, ErrDeposed", "} else if false {\n\t\treturn true, ErrDeposed", "resigning", "follows"},
 	} {
 		t.Run(bug[0], func(t *testing.T) {

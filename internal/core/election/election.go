@@ -10,7 +10,8 @@
 //  2. A campaign that finds its own term appends too. A beat would not do: a rival may have found the term silent just before, and
 //     this caller has no earlier lease by which to know. Now the two compete for one number.
 //  3. A renewal also beats the next number, which a late copy of the campaign may yet take.
-//  4. The end of a silent term is appended before anybody hears of it, since keepers forget.
+//  4. The end of a silent term is appended before anybody hears of it, since keepers forget. In a sealed election it cannot be, so nobody
+//     hears of it: a look gets [ErrSealed], and the holder may go on, for no rival can come.
 package election
 
 import (
@@ -89,16 +90,7 @@ func (c *Call) judge(n Node) error {
 		return nil
 	}
 	found, err := n.Judge(c.number, c.Head.lease())
-	if err != nil {
-		return err
-	} else if c.left = found.Left; c.left == 0 || found.LastBeat.Heard && found.LastBeat.Silent < c.Head.lease() {
-		return nil
-	}
-	// The term is held only because keepers have forgotten. In a sealed election no end can be stored, and no rival can come.
-	next, err := n.Next(0)
-	if next == chain.Void {
-		c.left = 0
-	}
+	c.left = found.Left
 	return err
 }
 
@@ -107,11 +99,7 @@ func (c *Call) stand(n Node) (known bool, _ error) {
 	if err := c.judge(n); err != nil || c.Held() || !c.Head.isOpen() {
 		return true, err
 	}
-	ended, err := c.amend(n, true)
-	if err == ErrSealed {
-		return true, nil
-	}
-	return ended, err
+	return c.amend(n, true)
 }
 
 // amend appends an entry that confirms the head's term or ends it. It reports false if another has come first.
@@ -206,7 +194,9 @@ func (c *Call) Renew(n Node) error {
 
 // renew beats for the head, if that is held. It reports false if the head must be read again.
 func (c *Call) renew(n Node) (known bool, _ error) {
-	if known, err := c.stand(n); err != nil || !known {
+	if known, err := c.stand(n); err == ErrSealed {
+		c.left = c.Head.lease()
+	} else if err != nil || !known {
 		return false, err
 	} else if !c.Held() {
 		return true, ErrDeposed

@@ -55,7 +55,6 @@ type result struct {
 	number  uint64
 	outcome chain.Outcome
 	left    int
-	heard   bool
 	sealed  bool
 }
 
@@ -173,12 +172,6 @@ func (r *replay) Beat(numbers silence.Range) error {
 		for n := numbers.First; n <= numbers.Last; n++ {
 			r.world.beaten[n] = max(r.world.beaten[n], r.stepped)
 		}
-		if r.world.sealed { // nothing can be stored then, so a renewal that was under way does bring the term back
-			r.world.over = 0
-			for i := range r.world.requests {
-				r.world.requests[i].over = 0
-			}
-		}
 		return result{}
 	})
 	return err
@@ -190,10 +183,9 @@ func (r *replay) Judge(number uint64, _ silence.Duration) (silence.Finding, erro
 		if !heard || at < r.world.forgot {
 			at = r.world.forgot
 		}
-		return result{left: max(at+lease-r.world.now, 0), heard: heard}
+		return result{left: max(at+lease-r.world.now, 0)}
 	})
-	left := silence.Duration(got.left) * silence.Millisecond
-	return silence.Finding{Left: left, LastBeat: silence.Report{Silent: lease*silence.Millisecond - left, Heard: got.heard}}, err
+	return silence.Finding{Left: silence.Duration(got.left) * silence.Millisecond}, err
 }
 
 func (r *replay) Now() silence.Time { return 0 }
@@ -256,8 +248,14 @@ func (w *world) step(env *check.Env, r request) {
 	case r.orphan:
 	case err == ErrSealed:
 		require(w.sealed, "the election is called sealed")
+		require(r.do != "renew", "a seal stops a renewal")
+		if r.do == "look" {
+			env.Reach("cannot tell")
+			require(w.holders[0].until <= w.now, "a look is refused while its holder leads")
+		}
 	case err == ErrDeposed:
 		env.Reach("deposed")
+		require(h.until <= w.now, "term %d is called over while its holder leads", h.term)
 		if first := slices.IndexFunc(w.entries, func(e Entry) bool { return e.Token == c.Token }); first >= 0 {
 			w.over = max(w.over, w.entries[first].Term)
 		}
@@ -265,6 +263,9 @@ func (w *world) step(env *check.Env, r request) {
 		require(false, "a call fails: %v", err)
 	case !c.Held():
 		env.Reach("not held")
+		for _, h := range w.holders {
+			require(h.term != c.Head.Term || h.until <= w.now, "term %d is called over while its holder leads", h.term)
+		}
 		w.over = max(w.over, c.Head.Term)
 	default:
 		require(c.Head.Term > r.over, "term %d is held again", c.Head.Term)
