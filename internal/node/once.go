@@ -36,8 +36,6 @@ type Visitor struct {
 	Owner once.Owner
 	// MayPropose is asked before each proposal.
 	MayPropose func(slot string) error
-	// HasRight reports whether any identity may propose for a slot. It is nil if there are no identities.
-	HasRight func(identity, slot string) bool
 }
 
 // ServeOnce carries out a request for a name, by the call with an id. It also returns how many records it has passed.
@@ -116,12 +114,16 @@ func (o onceNode) Judge(heartbeat string, limit silence.Duration) (silence.Findi
 }
 
 func (o onceNode) Barred(slot string) silence.Duration {
-	if o.visitor.HasRight == nil {
-		return 0
-	} else if author := o.authorOf(slot); author == "" || o.visitor.HasRight(author, slot) {
+	if o.slots.cfg.Guard == nil {
 		return 0
 	}
-	return o.slots.heartbeats.Known("\x00barred " + slot)
+	author := o.authorOf(slot)
+	if author == "" {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(o.slots.ctx, keeperTimeout)
+	defer cancel()
+	return o.slots.heartbeats.Barred(ctx, author, slot)
 }
 
 // authorOf returns the identity whose proposal has won a slot, or "" if that is not known.

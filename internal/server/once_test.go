@@ -3,6 +3,7 @@ package server_test
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -265,6 +266,25 @@ func TestBeatsDoNotKeepARunWhoseOwnerHasLostItsRight(t *testing.T) {
 		owner.beat(aToken, "1").is(204, "")
 		return rival.begin("pay/1?take_over_after=1s").StatusCode == 201
 	})
+}
+
+func TestNodesWhoseAccessFileLagsTakeOverNoLiveRun(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	rival := l.members[1].as(l.token("rival", access.Rights{Propose: []string{""}}, tomorrow))
+	lagging := t.TempDir()
+	must(t, os.CopyFS(lagging, os.DirFS(l.dir)))
+	l.members[1].cfg.TLSDir, l.members[2].cfg.TLSDir = lagging, lagging
+	owner := l.members[0].as(l.token("owner", access.Rights{Propose: []string{"pay/"}}, tomorrow))
+	l.start()
+	owner.begin("pay/1?lease=1s&heartbeat="+aToken+".1").stands(201, "claimed", 1)
+	for began := time.Now(); time.Since(began) < 2500*time.Millisecond; time.Sleep(100 * time.Millisecond) {
+		beaten := time.Now()
+		owner.beat(aToken, "1").is(204, "")
+		if rival.look("pay/1?take_over_after=1s").says(`"overdue":true`) && time.Since(beaten) < time.Second {
+			t.Fatalf("the run is overdue %v after a beat", time.Since(beaten))
+		}
+	}
 }
 
 func TestATakeoverIsDueOnlyAfterTheLongerOfTwoTimes(t *testing.T) {

@@ -526,3 +526,6 @@ Found in release 0.2.0:
 - [A race left names that no claim could take](a-race-left-names-that-no-claim-could-take.md)
 - [A claim's fate was under its last name](a-claims-fate-was-under-its-last-name.md)
 - [Claims that waited for a slow disk kept out those of sound groups](slow-claims-kept-out-others.md)
+- [A sealed election called a live term over, and then held it again](sealed-term-came-back.md)
+- [A node whose access file lagged took over live runs](lagging-access-file-took-over-live-runs.md)
+- [A node that started with its clock beyond 2157 hung once that was corrected](node-started-with-a-clock-beyond-2157.md)

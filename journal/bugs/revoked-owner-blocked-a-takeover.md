@@ -6,7 +6,7 @@
 
 **Cause.** A beat names no slot, and so no right was checked.
 
-**Fix.** A beat needs some right to propose. A rival's node also looks up who made the claim, and counts a silence from when it first finds that this identity may not propose for the name.
+**Fix.** A beat needs some right to propose. A rival's node also looks up who made the claim, and counts a silence from when this identity may not propose for the name [at any node](lagging-access-file-took-over-live-runs.md).
 
 **Tests.** `TestBeatsDoNotKeepARunWhoseOwnerHasLostItsRight`.
 

@@ -47,6 +47,7 @@ type trust struct {
 	authorities *x509.CertPool
 	issuers     []*x509.Certificate // the same
 	policy      *policy
+	inForce     time.Time // since when that has been
 	certificate tls.Certificate
 	expires     time.Time // of that certificate, or of its authority if sooner
 	verified    sync.Map  // the *holder of each certificate that these files have accepted
@@ -98,6 +99,10 @@ func (g *Guard) adopt(f files) (err error) {
 	}
 	if err := t.takeCertificate(g.node); err != nil {
 		return fmt.Errorf("%s: %w", nodeRole.file(g.node), err)
+	}
+	t.inForce = time.Now()
+	if old := g.trust.Load(); old != nil && old.access == f.access {
+		t.inForce = old.inForce
 	}
 	g.trust.Store(t)
 	return nil

@@ -24,7 +24,7 @@ type Node interface {
 	Age(slot string, enough silence.Duration) silence.Duration
 	// Judge polls the keepers of an [Owner.Heartbeat].
 	Judge(heartbeat string, limit silence.Duration) (silence.Finding, error)
-	// Barred returns a time for which the author of that claim has had no right to end its run, or 0.
+	// Barred returns a time for which the author of that claim has had no right to end its run at any node, or 0.
 	Barred(slot string) silence.Duration
 }
 
