@@ -63,7 +63,7 @@ func TestNoScheduleBreaksAPromiseOfAChain(t *testing.T) {
 	for _, s := range scenarios {
 		t.Run(s.name, func(t *testing.T) {
 			if s.name != "seal" { // the smallest
-				heavy.Skip(t)
+				heavy.SkipSearch(t)
 			}
 			t.Parallel()
 			t.Log(checktest.Safe(t, s.system()))
@@ -89,7 +89,7 @@ var plantedBugs = []struct{ name, file, right, wrong, scenario, words string }{
 }
 
 func TestTheSearchFindsEachPlantedBug(t *testing.T) {
-	heavy.Skip(t)
+	heavy.SkipSearch(t)
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()

@@ -20,7 +20,7 @@ func TestNoScheduleBreaksAPromiseOfAnElection(t *testing.T) {
 	} {
 		t.Run(s.Name, func(t *testing.T) {
 			if s.Name != "rivals" { // the smallest
-				heavy.Skip(t)
+				heavy.SkipSearch(t)
 			}
 			t.Parallel()
 			t.Log(checktest.Safe(t, s))
@@ -29,7 +29,7 @@ func TestNoScheduleBreaksAPromiseOfAnElection(t *testing.T) {
 }
 
 func TestTheSearchFindsEachPlantedBug(t *testing.T) {
-	heavy.Skip(t)
+	heavy.SkipSearch(t)
 	const early, revived = "while its holder leads", "held again"
 	for _, bug := range [][5]string{
 		{"a campaign does not beat", "n.Beat(silence.Range{First: c.number + 1, Last: c.number + 1})", "error(nil)", "rivals", early},

@@ -83,7 +83,7 @@ func TestNoScheduleBreaksAPromiseOfOnce(t *testing.T) {
 	for _, s := range scenarios {
 		t.Run(s.name, func(t *testing.T) {
 			if s.name != "rivals" && s.name != "restore" { // the smallest
-				heavy.Skip(t)
+				heavy.SkipSearch(t)
 			}
 			t.Parallel()
 			t.Log(checktest.Safe(t, s.system()))
@@ -92,7 +92,7 @@ func TestNoScheduleBreaksAPromiseOfOnce(t *testing.T) {
 }
 
 func TestTheSearchFindsEachPlantedBug(t *testing.T) {
-	heavy.Skip(t)
+	heavy.SkipSearch(t)
 	for _, bug := range [][6]string{
 		{"any claim passes for the call's own", "log.go", " && c.Last.Owner().Call == c.ID", "", "rivals", "two runs have"},
 		{"the request is not compared", "log.go", `c.Digest != "" && r.Digest != c.Digest`, "false", "rivals", "another request"},

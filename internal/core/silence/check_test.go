@@ -22,7 +22,7 @@ func TestNoScheduleHastensASilenceOrDelaysItForEver(t *testing.T) {
 	} {
 		t.Run(s.Name, func(t *testing.T) {
 			if s.Name != "plain" { // the smallest
-				heavy.Skip(t)
+				heavy.SkipSearch(t)
 			}
 			t.Parallel()
 			t.Log(checktest.Safe(t, s))
@@ -31,7 +31,7 @@ func TestNoScheduleHastensASilenceOrDelaysItForEver(t *testing.T) {
 }
 
 func TestTheSearchFindsEachPlantedBug(t *testing.T) {
-	heavy.Skip(t)
+	heavy.SkipSearch(t)
 	const early = "silent within its lease"
 	for _, bug := range [][6]string{
 		{"a keeper counts from the zero of its clock", "memory.go", "aged: now, since: now,", "", "restart", early + "|delays"},

@@ -14,3 +14,11 @@ func Skip(t testing.TB) {
 		t.Skip("it is heavy on the processor: add -tags heavy")
 	}
 }
+
+// SkipSearch is Skip for a long search of a model, which also stays out of the race detector's runs. It would take ten times as long there.
+func SkipSearch(t testing.TB) {
+	t.Helper()
+	if Skip(t); testing.Short() {
+		t.Skip("it is a long search: leave out -short")
+	}
+}
