@@ -49,7 +49,7 @@ So it has a problem type of its own, and whoever still has such a copy in flight
 | rate limits | An append counts as a proposal of its size, and a page as a listing. The node that was asked charges it, and internal reads are free. | A replay is one read. Heartbeats stay outside chains, and need a lane of their own. |
 | seals | A prefix holds all of a chain or none. The head and entries stay, a retry gets its number, and a new append gets `410`. If a key record is sealed undecided, the next batch is never proposed. | A sealed term cannot be taken over, and a sealed run cannot end. Both must say so. |
 | retirement and retention | The separator sorts below every byte of a name, and ends a date. So no prefix, bound or watermark that an administrator can type cuts a chain: it goes whole, and gets `410` for ever. `retire --slot C` is about the slot. | A claim's deciding slot must outlive all its names, so a pointer to a retired one must mean "unknown", and never "free". |
-| feed and listings | They show the chain's slots as they are, so a seal's digest covers the entries and agrees with `list --digest`. Keys are hashed. A trim's span goes only to exports and backups, since a Go client of 0.3.0 could not parse it. To follow entries in order, read the chain. | To observe a leader is to follow its chain. |
+| feed and listings | They show the chain's slots as they are, so a seal's digest covers the entries and agrees with `list --digest`. Keys are hashed. A trim's span is [named like any retirement](bugs/trim-was-hidden-from-listings.md). To follow entries in order, read the chain. | To observe a leader is to follow its chain. |
 | export, import, backup | The slots and the trim are carried like any others. An export gives a group in order of name, so it reads the key records after the batches. The slots have no owner, and an import needs no flag for them. An identity is inside each entry. An import is refused if its batches do not fit the head that the cluster has. | The same. |
 | restore or recovery with gaps | A gallop would stop at a gap, and an append would fill it with numbers that later batches have. So a node first lists what lies beyond the apparent head, and goes on after the last batch that is left. Entries in a gap get `410`. A key record is believed only if its batch has the key. What is lost off the end is given out again, as with any lost slot, and a key whose record is lost can get a second number. | A lost term can be given again, so fenced resources must be reconciled. A gap replaces the bridges of `once`. |
 | home rules | They go by prefix, so the chain's slots and its first node are in the rule's zone. | The same. |

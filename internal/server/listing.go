@@ -109,9 +109,7 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 	// A reader is told which names may be missing, so one form serves for both kinds of dates. Only an export or a backup,
 	// from which the names are retired again, needs the exact span.
 	for m := range retired.All {
-		if span := (stream.Span{Span: m.Span.Loose()}); !span.IsOfChain() {
-			page.Retired = append(page.Retired, span)
-		}
+		page.Retired = append(page.Retired, stream.Span{Span: m.Span.Loose()})
 	}
 	return page, nil
 }

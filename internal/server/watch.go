@@ -200,9 +200,7 @@ func eventsOf(u *feed.Update, reader *access.Identity, whole bool) []stream.Even
 		}
 	}
 	for _, span := range u.Retired {
-		if !whole && (stream.Span{Span: span}).IsOfChain() {
-			continue
-		} else if !whole { // as in a listing
+		if !whole { // as in a listing
 			span = span.Loose()
 		}
 		events = append(events, stream.Event{Kind: stream.RetiredEvent, Retired: &stream.Span{Span: span}})

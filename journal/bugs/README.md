@@ -529,3 +529,4 @@ Found in release 0.2.0:
 - [A sealed election called a live term over, and then held it again](sealed-term-came-back.md)
 - [A node whose access file lagged took over live runs](lagging-access-file-took-over-live-runs.md)
 - [A node that started with its clock beyond 2157 hung once that was corrected](node-started-with-a-clock-beyond-2157.md)
+- [Listings and the feed did not say what a trim had deleted](trim-was-hidden-from-listings.md)

@@ -209,8 +209,7 @@ func MayBeHalfRetired(prefix string) bool {
 	return false
 }
 
-// IsOfChain reports whether the span has only some slots of one chain, as that of a trim does. Listings and feeds leave such a span
-// out, since a client of release 0.3.0 cannot parse it. Exports and backups have it.
+// IsOfChain reports whether the span has only some slots of one chain, as that of a trim does.
 func (s Span) IsOfChain() bool {
 	_, ofChain := chain.NameOf(s.Prefix)
 	return ofChain
