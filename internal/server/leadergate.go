@@ -73,6 +73,8 @@ func (c *leaderCall) conclude(err error) (node.Result, *problem.Problem) {
 }
 
 func (c *leaderCall) serve(ctx context.Context) error {
+	ctx, cancel := withinWait(ctx)
+	defer cancel()
 	g := c.gate
 	n := g.node.Election(ctx, g.visitorOf(ctx), c.Name)
 	switch c.Op {

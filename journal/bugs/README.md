@@ -530,3 +530,4 @@ Found in release 0.2.0:
 - [A node whose access file lagged took over live runs](lagging-access-file-took-over-live-runs.md)
 - [A node that started with its clock beyond 2157 hung once that was corrected](node-started-with-a-clock-beyond-2157.md)
 - [Listings and the feed did not say what a trim had deleted](trim-was-hidden-from-listings.md)
+- [A call of `once` had no deadline of its own](once-had-no-deadline.md)

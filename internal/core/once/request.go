@@ -76,6 +76,7 @@ const (
 // Serve carries out a request. The Call must be new.
 func (c *Call) Serve(n Node, r Request) (Answer, error) {
 	var err error
+	began := n.Now()
 	switch r.Op {
 	case Withdraw:
 		c.Digest = "" // whatever the request was
@@ -100,12 +101,12 @@ func (c *Call) Serve(n Node, r Request) (Answer, error) {
 	} else if c.Digest == "" && r.TakeOver == c.Last.Fence { // whoever names the run may not know its request
 		c.Digest = c.Last.Digest
 	}
-	return c.follow(n, r)
+	return c.follow(n, r, began)
 }
 
 // follow claims the name if the request is a begin, and may. While a run is in progress, it waits for as long as the request allows.
-func (c *Call) follow(n Node, r Request) (Answer, error) {
-	for began := n.Now(); ; {
+func (c *Call) follow(n Node, r Request, began silence.Time) (Answer, error) {
+	for {
 		var owner judgement
 		isDue := func() bool {
 			if owner.next != c.Next {
