@@ -553,6 +553,10 @@ It now demands the opposite, and that each such claim is taken over after a real
 
 `TestNoCopyOfARequestClaimsAfterItsCallHasLetGo` and `TestAReleaseStopsALateClaimAndSparesAnothersRun` demanded that a withdrawal on an unclaimed name uses up a fencing number, by the record that [bound the name](bugs/withdrawal-bound-the-empty-request.md).
 The late claim must still be refused, and the next run must now have the number 1. The first test's case has moved to `TestAWithdrawalBindsNoRequestAndARepeatStoresNothing`.
+
+A second reader found three losses, and mended them. The first test no longer showed a caller who does not ask beside a claim that is overdue.
+The moved case had lost the withdrawal that is repeated beside another's run. And the late claim's status was not checked.
+
 ## An overtaken table, and a removed node that is lost
 
 `TestAShipmentCarriesMarkersAndBringsNoRetiredRecordBack` demanded that a table which a retirement has overtaken is refused, and that refusal was [a bug](bugs/retirements-held-up-copies-and-missed-former-holders.md).
@@ -581,3 +585,4 @@ and tests that watch one endpoint keep their client from the others. `TestAFirst
 
 `TestClaimsSurviveABackupAndAnExportWithGaps` finds a claim's lines by their first letter. Its names were `a1` and `a2`, whose [fate](claims.md#shared-fates) is now under no letter. They are now `a/1` and `a/2`, so the same lines are left out, and the same answers required.
 The search of claims lets the first claim end its own attempt once a rival has won one of its names, or a name is closed. Every scenario is still searched without shared fates. A copy of the results of each round is new in the model, since the code now changes them. This has had no second reader.
+`TestTheMiddlewareRunsNothingWithoutVerdictAndStillGivesAResponseThatItCannotStore` demanded that a key stays at `409` after an outage, which was [the bug](bugs/withdrawals-were-given-up.md). It now demands the first response. A second reader found it as strict: the body counts the handler's runs, so a second run would show.

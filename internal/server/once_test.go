@@ -110,6 +110,8 @@ func TestAWithdrawalBindsNoRequestAndARepeatStoresNothing(t *testing.T) {
 	b.begin("unsent?token="+aToken).isProblem(409, "no-such-run")
 	b.look("unsent").isProblem(404, "undecided")
 	b.begin("unsent?"+request).stands(201, "claimed", 1)
+	a.withdraw("unsent", aToken).is(204, "")
+	b.look("unsent").stands(202, "in progress", 1)
 	b.begin("arrived?"+request).stands(201, "claimed", 2)
 }
 

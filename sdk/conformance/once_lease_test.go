@@ -74,6 +74,11 @@ func TestASilentOwnerIsTakenOverOnlyByACallerWhoAsks(t *testing.T) {
 				return r.kind() != "Unavailable" && r.kind() != "OutcomeUnknown" && r.is(t, "InProgress", "1") != nil
 			})
 			if !leased {
+				eventually(t, job+" is overdue", func() bool {
+					answer, err := c.direct.RelayOnce(t.Context(), stream.OnceCall{Op: stream.OnceLook, Name: job, TakeOverAfter: brief})
+					return err == nil && answer.Overdue
+				})
+				d.inProgress(t, job, 1) // for a caller who does not ask
 				d.leasing(job, brief, patience).running(t, 2).end("return", "v").result().is(t, "ran", "v", "2")
 			}
 		}

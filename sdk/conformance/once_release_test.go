@@ -135,7 +135,7 @@ func TestAReleaseStopsALateClaimAndSparesAnothersRun(t *testing.T) {
 		})
 		answer := httptest.NewRecorder()
 		late.Body = http.NoBody
-		if f.servers[0].Config.Handler.ServeHTTP(answer, late); !strings.Contains(answer.Body.String(), "withdrawn") {
+		if f.servers[0].Config.Handler.ServeHTTP(answer, late); answer.Code != http.StatusConflict || !strings.Contains(answer.Body.String(), "withdrawn") {
 			t.Errorf("the late claim got %d %s", answer.Code, answer.Body)
 		}
 		other.once(job, 0, patience).running(t, 1)
