@@ -67,14 +67,19 @@ func (o onceNode) Read(slots []string) func(int) (chain.Slot, error) {
 	return o.slots.start(reqs)
 }
 
-// Propose gives every proposal the same key, since only their values count.
+// offer gives every proposal the same key, since only their values count. It names the cluster, and so tells them from imported ones.
+func (o onceNode) offer(slot, value string) Request {
+	key := "once-" + o.slots.Map().Cluster.String()[:16]
+	return Request{Slot: slot, Propose: true, Proposal: paxos.Proposal{Owner: o.visitor.Identity, Key: key, Value: value}}
+}
+
 func (o onceNode) Propose(slot, value string) (chain.Slot, error) {
 	if o.Gone() {
 		return chain.Slot{}, errLate
 	} else if err := o.visitor.MayPropose(slot); err != nil {
 		return chain.Slot{}, err
 	}
-	found, err := o.slots.start([]Request{{Slot: slot, Propose: true, Proposal: paxos.Proposal{Owner: o.visitor.Identity, Key: "once", Value: value}}})(0)
+	found, err := o.slots.start([]Request{o.offer(slot, value)})(0)
 	if found.Value == value {
 		o.visitor.Stored(slot, value)
 	}
@@ -89,7 +94,10 @@ func (o onceNode) Now() silence.Time    { return o.slots.heartbeats.Now() }
 func (o onceNode) Gone() bool           { return o.slots.ctx.Err() != nil }
 func (o onceNode) Announce(slot string) { o.slots.heartbeats.Announce(slot) }
 
-func (o onceNode) Announced(slot string) bool { return o.slots.heartbeats.Announced(slot) }
+// MadeHere repeats the claim's proposal, unless the node remembers its announcement. That changes nothing, and wins only by its key.
+func (o onceNode) MadeHere(slot, claim string) bool {
+	return o.slots.heartbeats.Announced(slot) || o.slots.Node.Do(o.slots.ctx, o.offer(slot, claim)).Outcome == Won
+}
 
 func (o onceNode) Owner() once.Owner {
 	owner := o.visitor.Owner

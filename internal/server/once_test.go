@@ -152,6 +152,20 @@ func TestAnEndDoesNotFillTheGapBeforeAResult(t *testing.T) {
 	b.look("pay").stands(200, "succeeded", 2)
 }
 
+func TestNoNodeLooksAheadForTheEndOfARunThatBeganInItsCluster(t *testing.T) {
+	t.Parallel()
+	a, b, c := startCluster(t)
+	a.begin("pay?token="+aToken).stands(201, "claimed", 1)
+	a.propose("pay/once/9", "this stands for a slot whose group has stopped")
+	for _, m := range []*member{a, b, c} { // so that none remembers the claim's announcement
+		m.stop()
+		m.start()
+		m.awaitReady(200)
+	}
+	eventually(t, "the result is recorded", func() bool { return b.end("pay?run=0."+aToken, "paid").StatusCode != 503 })
+	b.look("pay").stands(200, "succeeded", 1)
+}
+
 func TestATakeoverByNumberWithoutAFingerprintInheritsTheRequest(t *testing.T) {
 	t.Parallel()
 	a, b, _ := startCluster(t)

@@ -531,3 +531,5 @@ Found in release 0.2.0:
 - [A node that started with its clock beyond 2157 hung once that was corrected](node-started-with-a-clock-beyond-2157.md)
 - [Listings and the feed did not say what a trim had deleted](trim-was-hidden-from-listings.md)
 - [A call of `once` had no deadline of its own](once-had-no-deadline.md)
+- [The end of a run needed groups that held none of its slots](end-needed-unrelated-groups.md)
+- [During an upgrade, a withdrawn token won at an old node](withdrawn-token-won-at-an-old-node.md)

@@ -6,8 +6,8 @@
 
 **Cause.** An end read only its own claim, and a search stops at the first result.
 
-**Fix.** An end looks ahead as a search does, and proposes nothing before a later record. A node that remembers the claim's announcement need not, since that claim was made in this cluster.
+**Fix.** An end looks ahead as a search does, and proposes nothing before a later record. It need not if the claim [was made in this cluster](end-needed-unrelated-groups.md).
 
 **Tests.** `TestAnEndDoesNotFillTheGapBeforeAResult`, and the search `import`.
 
-**Cost.** At any other node an end reads 15 more slots in the same round trip, and needs their groups.
+**Cost.** The end of an imported run reads 15 more slots, and needs their groups.

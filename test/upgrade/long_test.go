@@ -65,6 +65,7 @@ func TestEveryReleaseIsUpgradedInPlace(t *testing.T) {
 			t.Run("one node too early", func(t *testing.T) { upgradeOneNode(t, binary, "runs a release before 0.4.0", "holds data in format") })
 		default:
 			t.Run("one node too late", func(t *testing.T) { startOneOldNode(t, binary) })
+			t.Run("a withdrawal", func(t *testing.T) { withdrawBesideOldNodes(t, binary) })
 			t.Run("one node at a time", func(t *testing.T) { upgradeInTurn(t, binary, release) })
 			t.Run("one node at a time under load", func(t *testing.T) { upgradeInTurnUnderLoad(t, binary) })
 		}
@@ -132,6 +133,25 @@ func (c *cluster) awaitLevel(names string) {
 			return strings.Contains(file, fmt.Sprint("format: ", topology.Level))
 		})
 	}
+}
+
+// withdrawBesideOldNodes requires that a withdrawal is confirmed only once no node is left that would pass over it.
+func withdrawBesideOldNodes(t *testing.T, binary string) {
+	c, path := newCluster(t, binary), "/v1/once/job?token="+strings.Repeat("t", 32)
+	c.found(false)
+	c.end(syscall.SIGTERM, "a")
+	c.binary = localtest.Binary(t)
+	c.start("a")
+	c.until("the withdrawal is put off", func() bool {
+		status, said := c.ask('a', "DELETE", path, answer{})
+		if status == http.StatusNoContent {
+			t.Fatal("the withdrawal is confirmed")
+		}
+		return strings.Contains(said, "an older node would pass over it")
+	})
+	c.end(syscall.SIGTERM, "bc")
+	c.start("bc")
+	c.until("it is confirmed", func() bool { status, _ := c.ask('a', "DELETE", path, answer{}); return status == http.StatusNoContent })
 }
 
 // startOneOldNode sets a machine up again from an old image, after the upgrade has ended.

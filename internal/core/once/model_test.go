@@ -144,7 +144,7 @@ func (r *replay) Wait(slot string, wait silence.Duration) (chain.Slot, error) {
 func (r *replay) Now() silence.Time              { return r.now }
 func (r *replay) Gone() bool                     { return false }
 func (r *replay) Announce(string)                {}
-func (r *replay) Announced(string) bool          { return !r.world.plans[r.caller].ends }
+func (r *replay) MadeHere(_, _ string) bool      { return !r.world.plans[r.caller].ends }
 func (r *replay) Barred(string) silence.Duration { return 0 }
 
 func (r *replay) Owner() Owner {

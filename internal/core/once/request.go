@@ -18,8 +18,8 @@ type Node interface {
 
 	// Announce tells some nodes that the claim in a slot has won.
 	Announce(slot string)
-	// Announced reports whether this node was told so. The claim has then been made in this cluster, and no gap can follow it.
-	Announced(slot string) bool
+	// MadeHere reports whether a slot's decided claim is known to have been made in this cluster. No gap can follow it then.
+	MadeHere(slot, claim string) bool
 	// Age returns a time for which that claim has stood, by [silence.Sightings]. It need not look for more than enough.
 	Age(slot string, enough silence.Duration) silence.Duration
 	// Judge polls the keepers of an [Owner.Heartbeat].
@@ -54,7 +54,7 @@ type Request struct {
 	Body  string
 }
 
-// Answer is how a name stands. That to a withdrawal is zero.
+// Answer is how a name stands. That to a withdrawal has only Won, which says that the log alone keeps the call from claiming.
 type Answer struct {
 	// Won says that Record is the caller's own. If that is a claim, it stands in the slot Claim, and the caller is to run the action.
 	Won    bool
@@ -80,7 +80,8 @@ func (c *Call) Serve(n Node, r Request) (Answer, error) {
 	switch r.Op {
 	case Withdraw:
 		c.Digest = "" // whatever the request was
-		return Answer{}, c.withdraw(n)
+		err = c.withdraw(n)
+		return Answer{Won: c.spent || c.sealed || c.Last.Kind.IsFinal()}, err
 	case End:
 		if end, recorded, err := c.end(n, r.Claim, r.Kind, r.Body); recorded || err != nil {
 			return Answer{Won: recorded, Record: end}, err
