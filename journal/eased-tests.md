@@ -544,7 +544,7 @@ The test now demands a refusal there, and goes on with a trim by the Go client. 
 
 `TestTextThatADatabaseMayHaveChangedNeedsAFlag` again demands that `C:\\temp` alone is refused, as it first did. Three more of its cases changed from passing to refused, and none the other way.
 `TestAWrongKeyIsRefusedAndNoPrivateOneIsShown` demanded that a private key after a space is refused. Such a file is now read, and the case has become a key with a space inside it.
-The test of `once` after an import gives its pipe `--count`.
+The test of `once` after an import gives its pipe `--count`. A second reader found the first two as strict.
 
 ## Withdrawals, and the time that a claim states
 
@@ -563,8 +563,11 @@ The moved case had lost the withdrawal that is repeated beside another's run. An
 It now demands that the table is taken, and that its retired records cannot be read. As before, they must end up in no file and no count, and the scrub must pass.
 
 `TestARemovedNodeIsNotSaidToBeStoredAsLost` demanded a refusal of every removed name, which [left a group waiting](bugs/changes-of-members-that-never-ended.md).
-`TestARemovedNodeIsSaidToBeStoredAsLostOnlyIfItIs` demands that the answer agrees with what another node has stored, and a refusal where the name is ambiguous. Neither change has had a second reader.
-`TestNoShareJoinsARunThatHasNone` demanded that such a share exits with an error, which was the fault. It now demands that the share waits and loads nothing, and then joins the next first share.
+`TestARemovedNodeIsSaidToBeStoredAsLostOnlyIfItIs` demands that the answer agrees with what another node has stored, and a refusal where the name is ambiguous.
+A second reader found that as strict. The first test had lost its table that begins after the retirement, and has it again.
+
+`TestNoShareJoinsARunThatHasNone` demanded that such a share exits with an error, which was the fault. It now demands that the share waits and loads nothing, and then joins the next first share. A second reader agrees.
+
 ## Stamps in the simulator, a burst of results, and what did not run
 
 - **Half of the simulator's seeds ran without stamps,** which no server does. The first 2,800 now have them, and all 3,000 were run so once. The last 200 keep the old draw, by `--mixed-stamps`, and CI hunts the planted bugs with that too, since stamps expose a rollback before the defences behind them are tried.
@@ -572,17 +575,20 @@ It now demands that the table is taken, and that its retired records cannot be r
 - **`TestOnlyASmallMachineMaySkipAJob`** allowed a skip on fewer than 16 cores. Its successor, `TestWhatDidNotRunFailsTheRunAndAStallDoesNot`, allows none.
 - **The ceilings** of 50% and 98% in `test/deadlines` are unchanged, and an impaired majority in `.ci/judged` still has none. No series of sound runs has been recorded from which to set tighter ones.
 
-None of this has had a second reader.
+A second reader found the burst and the successor stricter than what they replace, and did not read the simulator's change.
+
 ## The Go client's requests
 
 Requests now [go the way of proposals](one-way-to-the-nodes.md), so a client pings its nodes and follows the map where it used to keep to one endpoint. The mock nodes of `client` and `proxy` therefore answer pings without counting them,
 and tests that watch one endpoint keep their client from the others. `TestAFirstRunTakesTwoRequestsAndADuplicateOrAReplayOne` counts the requests of `once` and beats, and no longer all. No limit has changed.
-`TestAListingOrAWatchIsDeniedOnlyIfMostNodesRefuseTheCredential` had three nodes give two denials in all, which was one node's, since each was asked twice. It now has one, two or all of five nodes deny for good. This has had no second reader.
+`TestAListingOrAWatchIsDeniedOnlyIfMostNodesRefuseTheCredential` had three nodes give two denials in all, which was one node's, since each was asked twice. It now has one, two or all of five nodes deny for good.
+A second reader found that as strict. The count is narrower, since it would miss a request for a plain slot, but pings come by the clock and cannot be counted.
 
 `TestTheMiddlewareRunsNothingWithoutVerdictAndStillGivesAResponseThatItCannotStore` demanded that a key stays at `409` after an outage, which was [the bug](bugs/withdrawals-were-given-up.md). It now demands the first response.
 
 ## The fates of claims
 
 `TestClaimsSurviveABackupAndAnExportWithGaps` finds a claim's lines by their first letter. Its names were `a1` and `a2`, whose [fate](claims.md#shared-fates) is now under no letter. They are now `a/1` and `a/2`, so the same lines are left out, and the same answers required.
-The search of claims lets the first claim end its own attempt once a rival has won one of its names, or a name is closed. Every scenario is still searched without shared fates. A copy of the results of each round is new in the model, since the code now changes them. This has had no second reader.
+The search of claims lets the first claim end its own attempt once a rival has won one of its names, or a name is closed. Every scenario is still searched without shared fates. A copy of the results of each round is new in the model, since the code now changes them.
+A second reader found the first test as strict. The search also excuses that claim once any name is retired, which concerns only whose turn it is, and no answer.
 `TestTheMiddlewareRunsNothingWithoutVerdictAndStillGivesAResponseThatItCannotStore` demanded that a key stays at `409` after an outage, which was [the bug](bugs/withdrawals-were-given-up.md). It now demands the first response. A second reader found it as strict: the body counts the handler's runs, so a second run would show.

@@ -243,27 +243,33 @@ func TestReplicasThatHaveDeletedDifferentSpansKeepTheirCursorsAndNeitherLags(t *
 }
 
 func TestAShipmentCarriesMarkersAndBringsNoRetiredRecordBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		source, n := newNode(t), newNode(t)
-		source.decide(0, 400)
-		source.mark(seal.Retired, seal.Prefix("orders/0003"), 0)
-		table := n.Group(0).NewTable(0, "", func() {})
-		must(t, addPiece(table, source.piece("")))
-		n.mark(seal.Retired, few, 0) // which overtakes the table, and must not spoil it
-		time.Sleep(time.Minute)
-		if err := table.Ingest(); err != nil || table.Retired.Stage(decision(300).Slot) != seal.Retired {
-			t.Errorf("a table with the markers %v gives %v", table.Retired.List(), err)
-		}
-		if got := n.record(0, decision(151).Slot); got.Decided {
-			t.Errorf("a retired slot reads as %+v", got)
-		}
-		table.Close()
-		n.awaitErasure()
-		if n.expectInNoFile("value151", "value351"); n.Group(0).Count() != 200 {
-			t.Errorf("it holds %d records", n.Group(0).Count())
-		}
-		must(t, n.Scrub(t.Context(), 0))
-	})
+	for _, overtakes := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			source, n := newNode(t), newNode(t)
+			source.decide(0, 400)
+			source.mark(seal.Retired, seal.Prefix("orders/0003"), 0)
+			if !overtakes {
+				n.mark(seal.Retired, few, 0)
+				n.awaitErasure()
+			}
+			table := n.Group(0).NewTable(0, "", func() {})
+			must(t, addPiece(table, source.piece("")))
+			n.mark(seal.Retired, few, 0) // which must not spoil the table
+			time.Sleep(time.Minute)
+			if err := table.Ingest(); err != nil || table.Retired.Stage(decision(300).Slot) != seal.Retired {
+				t.Errorf("a table with the markers %v gives %v", table.Retired.List(), err)
+			}
+			if got := n.record(0, decision(151).Slot); got.Decided {
+				t.Errorf("a retired slot reads as %+v", got)
+			}
+			table.Close()
+			n.awaitErasure()
+			if n.expectInNoFile("value151", "value351"); n.Group(0).Count() != 200 {
+				t.Errorf("it holds %d records", n.Group(0).Count())
+			}
+			must(t, n.Scrub(t.Context(), 0))
+		})
+	}
 }
 
 func TestAPurgeErasesWhatADiscardedGroupHasLeft(t *testing.T) {
