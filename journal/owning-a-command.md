@@ -14,7 +14,8 @@
 
 The keeper is the same binary under another name. It leaves the runner's process group once the command has started, so that a kill of that group spares it.
 At first it stayed in the session. A command's exit then orphaned the runner's group anew, and the kernel hung up on three nodes that a test in that group had frozen. So it leaves the session too.
-If both are killed at once, only the command itself is sure to end. Nothing ends a process that has become another user, as under `sudo`.
+For `leader run` it leaves before the command starts, since `TestRunners` once killed the group in between, on crowded cores. For `once run` it cannot, and that test waits out the moment.
+If both are killed at once, as a kill of the group in that moment does, only the command itself is sure to end. Nothing ends a process that has become another user, as under `sudo`.
 
 A command of `once run` that succeeds may still leave processes, as the manual of 0.4.0 allowed. To end them could stop a payment that has been recorded as made.
 

@@ -2,6 +2,7 @@ package idempotency
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"maps"
 	"net/http"
@@ -61,19 +62,22 @@ type recorder struct {
 	written    http.Header // as it was with the status
 	status     int
 	head, body []byte
+	ctx        context.Context
+	wroteLate  bool // since ctx has ended
 }
 
 func record(next http.Handler, w http.ResponseWriter, r *http.Request, store func([]byte)) {
-	rec := &recorder{w: w, store: store, header: w.Header().Clone()}
+	rec := &recorder{w: w, store: store, header: w.Header().Clone(), ctx: r.Context()}
 	defer func() {
 		if rec.store != nil {
 			store(failed)
 		}
 	}()
 	next.ServeHTTP(rec, r)
+	gaveUp := rec.hasGivenUp()
 	switch _, _ = rec.Write(nil); { // which gives it a status
 	case rec.store == nil:
-	case rec.isCut():
+	case gaveUp || rec.isCut():
 		rec.release(failed)
 	default:
 		if stored := slices.Concat(rec.head[:len(rec.head)-len("\r\n")], rec.trailers(), []byte("\r\n"), rec.body); len(stored) <= once.MaxBody {
@@ -104,6 +108,12 @@ func (rec *recorder) tooLarge() []byte {
 		"The request with this Idempotency-Key was answered with status %d, but that response is too large to replay. It may not have been carried out in full.", rec.status))
 }
 
+// hasGivenUp reports whether the handler has returned at its deadline without another word, as it may if an outer timeout has answered.
+// What it had written by then would pass for a success.
+func (rec *recorder) hasGivenUp() bool {
+	return rec.ctx.Err() != nil && !rec.wroteLate && rec.status < http.StatusBadRequest && rec.written.Get("Content-Length") == ""
+}
+
 // isCut reports whether the body lacks the length that the response states. A replay would pass it for whole.
 func (rec *recorder) isCut() bool {
 	stated, err := strconv.Atoi(rec.written.Get("Content-Length"))
@@ -125,6 +135,7 @@ func (rec *recorder) EnableFullDuplex() error { return nil } // the body has bee
 func (rec *recorder) Header() http.Header { return rec.header }
 
 func (rec *recorder) WriteHeader(status int) {
+	rec.wroteLate = rec.ctx.Err() != nil
 	if rec.status != 0 || status < http.StatusOK {
 		return
 	}

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
@@ -74,6 +76,8 @@ func TestRunners(t *testing.T) {
 	start := runners(t)
 	// worker leaves its group and its session, outlives its parent, and ignores SIGTERM.
 	const worker = `(setsid sh -c 'trap "" TERM; : > there; exec sleep 600' >/dev/null &); until test -e there; do sleep 0.02; done; echo begun >&2; `
+	// The keeper of "once run" can leave the runner's group only after the command has started.
+	const keeperHasLeft = `until test "$(cut -d' ' -f5 /proc/$PPID/stat)" = $PPID; do sleep 0.02; done; `
 	const idle = "while :; do sleep 0.02; done"
 	run := func(name string, story func(t *testing.T)) {
 		t.Run(name, func(t *testing.T) { t.Parallel(); story(t) })
@@ -81,7 +85,7 @@ func TestRunners(t *testing.T) {
 	for _, kind := range []string{"once", "leader"} {
 		run(kind+" leaves nothing when it is killed, alone or with its group", func(t *testing.T) {
 			for _, sign := range []int{1, -1} {
-				s := start(t, worker+idle, kind, "run", fmt.Sprint("killed", sign)).hear("begun")
+				s := start(t, map[string]string{"once": keeperHasLeft}[kind]+worker+idle, kind, "run", fmt.Sprint("killed", sign)).hear("begun")
 				_ = syscall.Kill(sign*s.Process.Pid, syscall.SIGKILL)
 				s.end()
 			}
@@ -111,6 +115,17 @@ func TestRunners(t *testing.T) {
 				t.Errorf("exit %d, after %q", code, said)
 			}
 		})
+		run(kind+" passes on a signal for it and its children", func(t *testing.T) {
+			s := start(t, "echo begun >&2; "+idle, kind, "run", "children").hear("begun")
+			all, _ := procfs.AllProcs()
+			for _, p := range all {
+				if stat, _ := p.Stat(); stat.PPID == s.Process.Pid {
+					_ = syscall.Kill(p.PID, syscall.SIGTERM)
+				}
+			}
+			_ = s.Process.Signal(syscall.SIGTERM)
+			s.end()
+		})
 		run(kind+" lets a signal stay ignored", func(t *testing.T) {
 			inner := fmt.Sprintf(`trap "" INT; exec %s %s run inner -- sh -c 'kill -INT $$; echo alive'`, localtest.Binary(t), kind)
 			if code, out, said := start(t, inner, kind, "run", "ignored").end(); code != 0 || out != "alive\n" {
@@ -126,6 +141,11 @@ func TestRunners(t *testing.T) {
 				t.Fatalf("try %d: %q", i, said)
 			}
 		}
+	})
+	run("a signal for the group reaches a command that has left it", func(t *testing.T) {
+		s := start(t, `exec setsid sh -c "echo begun >&2; `+idle+`"`, "once", "run", "left").hear("begun")
+		_ = syscall.Kill(-s.Process.Pid, syscall.SIGTERM)
+		s.end()
 	})
 	run("a stopped process of the runner's group is left alone", func(t *testing.T) {
 		inner := `sleep 600 & kill -STOP $!; ` + localtest.Binary(t) + ` once run beside -- sleep 0.2; kill -9 $!; echo alive`

@@ -533,3 +533,5 @@ Found in release 0.2.0:
 - [A call of `once` had no deadline of its own](once-had-no-deadline.md)
 - [The end of a run needed groups that held none of its slots](end-needed-unrelated-groups.md)
 - [During an upgrade, a withdrawn token won at an old node](withdrawn-token-won-at-an-old-node.md)
+- [The runners' witness swallowed signals](a-witness-swallowed-signals.md)
+- [The mended middleware erred in three new ways](the-mended-middleware-erred-anew.md)

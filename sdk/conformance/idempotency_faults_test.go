@@ -95,7 +95,10 @@ func TestTheMiddlewareStoresOnlyWhatTheHandlerHasAnswered(t *testing.T) {
 					t.Errorf("got %d with the trailers %v", r.status, r.trailer)
 				}
 			}
-		} else if name == "fastapi" {
+		} else if name != "fastapi" { // a wrapper repeats a request that has raised
+			s.ask("POST /break?again&order=again", name, "again", "").is(500, "may have been carried out")
+			s.hasRun(1, "again")
+		} else {
 			s.ask("POST /accounts/1/201?order=mounted", name, "mounted", "").is(201, "1")
 			s.ask("POST /accounts/2/201?order=mounted", name, "mounted", "").is(422, "another request")
 		}
@@ -118,6 +121,10 @@ func TestExpressSharesItsRequestAndResponseWithOuterSteps(t *testing.T) {
 		s.awaitEnd(line, name, "break", "").is(500, "may have been carried out")
 
 		s.ask("POST /afterthought?order=mailed", name, "mailed", "").is(201, "1")
+
+		for range 2 {
+			s.ask("POST /pooled?order=pooled", name, "pooled", "").is(503, "not charged")
+		}
 
 		part := strings.Repeat("p", 40_000)
 		s.ask("POST /stream?compress=1&order=large", name, "large", part).is(201, strings.Repeat("1"+part, 3))
@@ -152,6 +159,25 @@ func TestExpressSharesItsRequestAndResponseWithOuterSteps(t *testing.T) {
 	localtest.Apply(t, c.Cluster, "resume", 0, 1, 2, 3, 4)
 	for name, s := range shops {
 		s.awaitEnd("POST "+target, name, "stalled", "").is(201, "1")
+	}
+}
+
+func TestAGoHandlerThatGivesUpAtItsDeadlineHasNotSucceeded(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	keyed := idempotency.Middleware(c.direct, "keys/", func(*http.Request) string { return "me" })
+	server := httptest.NewServer(http.TimeoutHandler(keyed(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if <-r.Context().Done(); r.URL.Path == "/late" {
+			w.WriteHeader(http.StatusCreated)
+		}
+	})), time.Second, "timed out"))
+	defer server.Close()
+	s := &shop{t: t, address: server.Listener.Addr().String()}
+	for key, want := range map[string]int{"silent": 500, "late": 201} {
+		var r reply
+		eventually(t, "a response is replayed", func() bool { r = s.ask("POST /"+key, "me", key, ""); return r.header.Get("Idempotent-Replayed") != "" })
+		if r.status != want {
+			t.Errorf("%s: got %d, want %d", key, r.status, want)
+		}
 	}
 }
 

@@ -131,7 +131,9 @@ func (j *Job) passOn(signals <-chan os.Signal, stops chan<- struct{}) {
 		}
 		all := j.tree.Load()
 		if j.witness.hasDied() {
-			delete(came, j.witness.dismiss())
+			if seen := j.witness.dismiss(); all.ownGroup || sharesGroup(all.command) {
+				delete(came, seen)
+			}
 			j.witness = startWitness(all.ownGroup)
 		}
 		stop := slices.Contains(stopSignals, s)
@@ -153,6 +155,12 @@ func (j *Job) passOn(signals <-chan os.Signal, stops chan<- struct{}) {
 			}
 		}
 	}
+}
+
+// sharesGroup reports whether a command is still in the runner's process group. One such as timeout(1) leaves it.
+func sharesGroup(command int) bool {
+	group, err := syscall.Getpgid(command)
+	return err == nil && group == syscall.Getpgrp()
 }
 
 // WasInterrupted reports whether a command that has exited, or its runner, was asked to stop. It takes a moment, since a signal

@@ -55,6 +55,10 @@ func keep(lifeline *os.File) {
 	var o order
 	var command *os.Process
 	err := errors.Join(gob.NewDecoder(lifeline).Decode(&o), adoptOrphans())
+	// The keeper must outlive a kill of the runner's group. It leads no group, so it cannot fail to leave that.
+	if o.OwnGroup {
+		_ = syscall.Setpgid(0, 0)
+	}
 	if err == nil {
 		command, err = os.StartProcess(o.Path, o.Args, &os.ProcAttr{Files: []*os.File{os.Stdin, os.Stdout, os.Stderr}, Sys: commandAttributes(o.OwnGroup)})
 	}
@@ -62,7 +66,11 @@ func keep(lifeline *os.File) {
 		_ = reports.Encode(report{Error: err.Error()}) // the runner may have died
 		return
 	}
-	leaveGroup(o.OwnGroup)
+	// A command that stays in that group must inherit it first. The keeper then leaves the session too. Otherwise the group could
+	// count as orphaned when the command exits, and if any of its processes were stopped, the kernel would hang up on them all.
+	if !o.OwnGroup {
+		_, _ = syscall.Setsid()
+	}
 	_, _ = os.Stdin.Close(), os.Stdout.Close() // which are the job's alone
 	_ = reports.Encode(report{Pid: command.Pid})
 
@@ -88,18 +96,6 @@ func keep(lifeline *os.File) {
 		case <-empty:
 			return
 		}
-	}
-}
-
-// leaveGroup lets the keeper outlive a kill of the runner's group. It leads no group, so this cannot fail.
-//
-// If the command stays in that group, the keeper leaves the session too. Otherwise the group could count as orphaned when the command exits,
-// and if any of its processes were stopped, the kernel would hang up on them all.
-func leaveGroup(commandHasLeft bool) {
-	if commandHasLeft {
-		_ = syscall.Setpgid(0, 0)
-	} else {
-		_, _ = syscall.Setsid()
 	}
 }
 

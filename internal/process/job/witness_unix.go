@@ -12,6 +12,7 @@ import (
 // Go does not say whether a signal was sent to one process or to many. A witness shows that: it is a process that nobody would single out,
 // and that dies of any signal which reaches the command by way of its group or its service. Once the signal is pending, it cannot answer.
 //
+// It is a subshell, since a script may signal the runner with its children, and not the command. The shell above it says what the signal was.
 // Without a shell there is no witness, and the command is passed every signal.
 type witness struct {
 	shell    *exec.Cmd
@@ -21,7 +22,7 @@ type witness struct {
 
 // startWitness keeps it out of the runner's process group if the command is.
 func startWitness(ownGroup bool) *witness {
-	w := &witness{shell: exec.Command("/bin/sh", "-c", "ulimit -c 0; while read -r _; do echo; done")}
+	w := &witness{shell: exec.Command("/bin/sh", "-c", "ulimit -c 0; (while read -r _; do echo; done); exit")}
 	w.shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: ownGroup}
 	var err error
 	if w.question, err = w.shell.StdinPipe(); err == nil {

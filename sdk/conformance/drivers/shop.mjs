@@ -1,5 +1,6 @@
 // A shop behind the middleware, in Express: see idempotency_test.go. In Express 4 the body's parser comes first, and in Express 5 second.
 import {EventEmitter, once} from 'node:events';
+import {connect, createServer} from 'node:net';
 import {pipeline, Readable} from 'node:stream';
 import {setTimeout as sleep} from 'node:timers/promises';
 import {Client, idempotency} from 'verdict-client';
@@ -8,6 +9,9 @@ const [name, port] = process.argv.slice(2);
 const {default: express} = await import(name);
 const app = express().disable('x-powered-by');
 const bank = async order => (await fetch(`${process.env.BANK}?order=${order}`)).text();
+const echo = createServer(socket => socket.pipe(socket)).listen(0, '127.0.0.1');
+await once(echo, 'listening');
+const pooled = connect(echo.address().port, '127.0.0.1');
 let requests = 0;
 app.use((req, res, next) => {
   res.set('x-request', `${++requests}`);
@@ -43,6 +47,7 @@ app.all('/:how', async (req, res, next) => {
   }
   if (how === 'afterthought') return res.status(201).set(headers).send(body), next(new Error('afterthought'));
   if (how === 'trailer') return res.writeHead(201, {trailer: 'outcome'}).write(body), res.addTrailers({outcome: 'declined'}), res.end();
+  if (how === 'pooled') return pooled.once('data', () => res.status(503).send('not charged')).write('?');
   if (how === 'cookie') return res.append('set-cookie', 'a=1').end();
   if (how === 'file') return res.sendFile(process.argv[1], {dotfiles: 'allow'});
   if (how === 'pipeline') return pipeline(Readable.from([body]), res, () => {});

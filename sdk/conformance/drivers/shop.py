@@ -46,11 +46,20 @@ def with_cookies(response: Any) -> Any:
     return response
 
 
-def wrap(app: Any) -> WSGIMiddleware:
+def wrap(app: Any) -> object:
     client = verdict.Client()
     for _ in range(2):
         app = WSGIMiddleware(app, client, "keys/", lambda environ: environ.get("HTTP_CUSTOMER"))
-    return app
+
+    def retrying(environ: dict[str, Any], start_response: Any) -> Any:
+        try:
+            return app(environ, start_response)
+        except RuntimeError:
+            if "again" not in environ["QUERY_STRING"]:
+                raise
+        return app(environ, start_response)
+
+    return retrying
 
 
 def flask() -> object:

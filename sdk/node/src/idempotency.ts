@@ -1,5 +1,5 @@
 // Express middleware that runs a handler at most once for each Idempotency-Key. docs/once.md has the rules.
-import {AsyncLocalStorage} from 'node:async_hooks';
+import {AsyncLocalStorage, executionAsyncResource} from 'node:async_hooks';
 import {createHash} from 'node:crypto';
 import type {IncomingMessage, OutgoingHttpHeaders, ServerResponse} from 'node:http';
 import {unescape} from 'node:querystring';
@@ -17,6 +17,9 @@ const UNSTORED = ['connection', 'content-length', 'date', 'keep-alive', 'trailer
 const serving = new WeakMap<IncomingMessage, string>();
 /** The response whose handler is running, as far as Node can follow that. */
 const handling = new AsyncLocalStorage<ServerResponse>();
+
+/** A callback of a connection that requests share has lost its handler's context. A timeout comes from a timer or a promise, and not from a connection. */
+const mayBeHandler = (res: ServerResponse): boolean => handling.getStore() === res || 'getAsyncId' in executionAsyncResource();
 
 type Request = IncomingMessage & {originalUrl?: string; body?: unknown};
 type Customer = string | null | undefined;
@@ -39,7 +42,6 @@ export function idempotency<R extends Request>(
     if (!who) return send(res, problem(403, 'A request with an Idempotency-Key must be authenticated.'));
     const name = `${prefix}${hash(who)}/${hash(key)}`;
     if (serving.get(req) === name) return next();
-    serving.set(req, name);
     // After a hang-up, a parser would find no body. And an outer timeout may have answered.
     const isTooLate = (): boolean => (!req.readableEnded && !req.socket.readable) || res.headersSent;
     if (isTooLate()) return;
@@ -48,6 +50,7 @@ export function idempotency<R extends Request>(
     let release: (() => void) | undefined;
     const claim = ([request, ...others]: Buffer[]): Promise<{value: Buffer}> => client.once(name, request!, () => new Promise(store => {
       if (isTooLate()) throw new NothingHappenedError('the caller has hung up, or has been answered');
+      serving.set(req, name);
       keepBody(req);
       release = holdBack(req, res, store);
       handling.run(res, next);
@@ -59,6 +62,7 @@ export function idempotency<R extends Request>(
       if (release) console.error(`the response of ${name} may not be stored, so its retries may get 409: ${error}`);
       else if (!(error instanceof ReleasedError)) send(res, refusal(name, error));
     }
+    serving.delete(req);
     release?.();
   }
   return (req, res, next) => {
@@ -188,7 +192,7 @@ function holdBack(req: IncomingMessage, res: ServerResponse, store: (stored: Buf
     const own = Object.fromEntries(Object.entries(res.getHeaders()).filter(([name, value]) => `${value}` !== `${outer[name]}`));
     own['set-cookie'] = cookiesIn(own).filter(cookie => !cookiesIn(outer).includes(cookie));
     // Outer middleware has the same response object. If its timeout answers, nobody knows what the handler does, which can no longer say.
-    if (handling.getStore() !== res && (status >= 500 || status === 408)) fail();
+    if (!mayBeHandler(res) && (status >= 500 || status === 408)) fail();
     if (status !== 204 && status !== 304) stated = Number(res.getHeader('content-length'));
     Reflect.apply(writeHead, res, [status, ...rest.filter(each => typeof each === 'string')]);
     add(head(res.statusCode, own));
