@@ -592,3 +592,8 @@ A second reader found that as strict. The count is narrower, since it would miss
 The search of claims lets the first claim end its own attempt once a rival has won one of its names, or a name is closed. Every scenario is still searched without shared fates. A copy of the results of each round is new in the model, since the code now changes them.
 A second reader found the first test as strict. The search also excuses that claim once any name is retired, which concerns only whose turn it is, and no answer.
 `TestTheMiddlewareRunsNothingWithoutVerdictAndStillGivesAResponseThatItCannotStore` demanded that a key stays at `409` after an outage, which was [the bug](bugs/withdrawals-were-given-up.md). It now demands the first response. A second reader found it as strict: the body counts the handler's runs, so a second run would show.
+
+## The deadline of `once`
+
+`TestACallOfOnceHasOneDeadlineForAllItsSteps` at first demanded `503`, and one run in five got `429`, since links that all stall pass for an overload. The promise is a refusal, so it now takes either,
+and repeats its last look. Without the deadline it still fails, on a late `204`. This has had no second reader.

@@ -162,7 +162,7 @@ func TestNoNodeLooksAheadForTheEndOfARunThatBeganInItsCluster(t *testing.T) {
 		m.start()
 		m.awaitReady(200)
 	}
-	eventually(t, "the result is recorded", func() bool { return b.end("pay?run=0."+aToken, "paid").StatusCode != 503 })
+	eventually(t, "the result is recorded", func() bool { return b.end("pay?run=0."+aToken, "paid").StatusCode == 201 })
 	b.look("pay").stands(200, "succeeded", 1)
 }
 
