@@ -535,3 +535,4 @@ Found in release 0.2.0:
 - [During an upgrade, a withdrawn token won at an old node](withdrawn-token-won-at-an-old-node.md)
 - [The runners' witness swallowed signals](a-witness-swallowed-signals.md)
 - [The mended middleware erred in three new ways](the-mended-middleware-erred-anew.md)
+- [`/proc` hid a leader's command from its runner](proc-hid-a-leaders-command.md)

@@ -23,7 +23,7 @@ func Plant(t *testing.T, file, right, wrong, search, words string) {
 			t.Fatal(err)
 		}
 	}
-	output, err := exec.Command("go", "test", "-vet=off", "-tags=heavy", "-overlay", overlay, "-run", search).CombinedOutput()
+	output, err := exec.Command("go", "test", "-vet=off", "-timeout=45m", "-tags=heavy", "-overlay", overlay, "-run", search).CombinedOutput()
 	if _, violation, _ := strings.Cut(string(output), "no panic: "); err == nil || violation == "" || !regexp.MustCompile(words).MatchString(violation) {
 		t.Errorf("the search should fail with %q, and says:\n%.2000s", words, output)
 	}

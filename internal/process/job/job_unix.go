@@ -74,7 +74,7 @@ func Start(stopped context.Context, spec Spec) (*Job, error) {
 	if started.Pid > 0 { // or else the keeper was killed, perhaps with the command under way
 		j.command, _ = os.FindProcess(started.Pid) // which cannot fail
 	}
-	all := tree{root: j.keeper.Process.Pid, command: started.Pid, ownGroup: spec.OwnGroup, empty: empty}
+	all := tree{root: j.keeper.Process.Pid, command: started.Pid, ownGroup: spec.OwnGroup, empty: empty, exited: new(atomic.Bool)}
 	j.tree.Store(&all)
 	if j.witness.hasDied() { // perhaps before there was a command to share its fate
 		j.interrupted, j.witness = true, startWitness(spec.OwnGroup)
@@ -83,15 +83,16 @@ func Start(stopped context.Context, spec Spec) (*Job, error) {
 	go func() {
 		var ended report
 		if reports.Decode(&ended) != nil {
-			j.tree.Store(&tree{root: os.Getpid(), spared: strangers, command: all.command, ownGroup: all.ownGroup})
+			j.tree.Store(&tree{root: os.Getpid(), spared: strangers, command: all.command, ownGroup: all.ownGroup, exited: all.exited})
 			j.End(spec.Grace)
 			ended.Exit = Exit{Code: Signalled + int(syscall.SIGKILL)}
 		}
+		all.exited.Store(true)
 		exited <- ended.Exit
 		if j.keeper.Wait() == nil {
 			close(empty)
 		} else {
-			j.tree.Store(&tree{root: os.Getpid(), spared: strangers, command: all.command, ownGroup: all.ownGroup})
+			j.tree.Store(&tree{root: os.Getpid(), spared: strangers, command: all.command, ownGroup: all.ownGroup, exited: all.exited})
 		}
 	}()
 	return j, nil

@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -75,10 +76,13 @@ func keep(lifeline *os.File) {
 	_ = reports.Encode(report{Pid: command.Pid})
 
 	empty, abandoned := make(chan struct{}), make(chan struct{})
-	all := tree{root: os.Getpid(), command: command.Pid, ownGroup: o.OwnGroup, empty: empty}
+	all := tree{root: os.Getpid(), command: command.Pid, ownGroup: o.OwnGroup, empty: empty, exited: new(atomic.Bool)}
 	go func() {
 		defer close(empty)
-		all.reap(func(e Exit) { _ = reports.Encode(report{Exit: e}) })
+		all.reap(func(e Exit) {
+			all.exited.Store(true)
+			_ = reports.Encode(report{Exit: e})
+		})
 	}()
 	go func() {
 		defer close(abandoned)

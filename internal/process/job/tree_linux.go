@@ -18,8 +18,6 @@ func commandAttributes(ownGroup bool) *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: ownGroup, Pdeathsig: syscall.SIGKILL}
 }
 
-func (t tree) members() []process { return descendants(t.root, t.spared) }
-
 func descendants(root int, spared []process) []process {
 	children := map[int][]process{}
 	all, _ := procfs.AllProcs() // /proc is there, or no keeper would have started

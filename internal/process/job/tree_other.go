@@ -14,13 +14,3 @@ func descendants(int, []process) []process { return nil }
 func commandAttributes(ownGroup bool) *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: ownGroup}
 }
-
-func (t tree) members() []process {
-	switch {
-	case t.command == 0:
-		return nil
-	case t.ownGroup:
-		return []process{{pid: -t.command}}
-	}
-	return []process{{pid: t.command}}
-}

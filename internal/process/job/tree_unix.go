@@ -3,6 +3,8 @@
 package job
 
 import (
+	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -11,6 +13,7 @@ import (
 type tree struct {
 	root, command int
 	ownGroup      bool
+	exited        *atomic.Bool // the command has, so its id may be another's
 	spared        []process
 	empty         <-chan struct{} // unless nil, it is closed once none is left
 }
@@ -18,6 +21,20 @@ type tree struct {
 type process struct {
 	pid   int // or minus the id of a group
 	ended bool
+}
+
+// members names the command, or its group, if it is not found among the descendants. Other systems show none, and /proc may hide one
+// that has a file capability.
+func (t tree) members() []process {
+	found := descendants(t.root, t.spared)
+	switch {
+	case t.command == 0 || slices.ContainsFunc(found, func(p process) bool { return p.pid == t.command }):
+	case t.ownGroup:
+		found = append(found, process{pid: -t.command})
+	case !t.exited.Load():
+		found = append(found, process{pid: t.command})
+	}
+	return found
 }
 
 // signal reports whether it has reached any process that has not ended.
