@@ -384,7 +384,9 @@ func TestSealLaterTakesBackWhatCallersWereToldUnderAnImposedSeal(t *testing.T) {
 }
 
 // beginSeal leaves a stopped node as the first message of a seal does.
-func (c *cluster) beginSeal(node int, prefix string) {
+func (c *cluster) beginSeal(node int, prefix string) { c.beginSealOf(node, seal.Prefix(prefix)) }
+
+func (c *cluster) beginSealOf(node int, span seal.Span) {
 	layout, err := topology.Load(c.File)
 	c.check(err)
 	n := c.Nodes[node]
@@ -392,7 +394,7 @@ func (c *cluster) beginSeal(node int, prefix string) {
 		Dir: n.Data, CounterDir: n.CounterDir, Cluster: layout.Cluster, Node: layout.Nodes[node].ID, NodeName: n.Name, Logger: slog.New(slog.DiscardHandler),
 	})
 	c.check(err)
-	closed := s.Group(0).Markers().With(seal.Marker{Span: seal.Prefix(prefix), Stage: seal.Closed})
+	closed := s.Group(0).Markers().With(seal.Marker{Span: span, Stage: seal.Closed})
 	c.check(errors.Join(s.Commit([]store.Update{{Group: s.Group(0), Batch: replica.Batch{Markers: closed}}}), s.Close()))
 }
 

@@ -30,6 +30,12 @@ func TrimsAmong(retired []stream.Span) Trims {
 	return trims
 }
 
+// IsTrimmable reports whether a slot is a batch of a chain, and not of an election.
+func IsTrimmable(slot string) bool {
+	name, is := chain.Of(slot)
+	return is && chain.IsTrim(seal.Before(slot[:min(len(name)+2, len(slot))], slot))
+}
+
 // Note takes a decided slot that goes into the cluster.
 func (t Trims) Note(slot string) {
 	if name, is := chain.Of(slot); is && len(slot) >= len(name)+2 {
@@ -49,10 +55,16 @@ func (t Trims) Wanting() (slots []string) {
 	return slots
 }
 
+// Overreaches reports whether a span is a trim that would leave its chain no batch.
+func (t Trims) Overreaches(span stream.Span) bool {
+	known := t[span.Prefix]
+	return known != nil && chain.IsTrim(span.Span) && span.Bound > known.last
+}
+
 // Cut returns spans with each trim ending before the last batch of its chain, and without those of a chain that has none.
 func (t Trims) Cut(spans []stream.Span) (cut []stream.Span) {
 	for _, span := range spans {
-		if known := t[span.Prefix]; known == nil || !chain.IsTrim(span.Span) || span.Bound <= known.last {
+		if known := t[span.Prefix]; !t.Overreaches(span) {
 			cut = append(cut, span)
 		} else if span.Span = seal.Before(span.Prefix, known.last); known.last != "" && !slices.Contains(cut, span) {
 			cut = append(cut, span)

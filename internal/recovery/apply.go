@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
@@ -80,7 +79,7 @@ func (p *Plan) apply(ctx context.Context, name string, opts store.Options, onlyC
 	}
 	w := &writer{db: db, survives: p.Disks[i].Groups, found: map[uint32]Records{}}
 	if err = errors.Join(p.Disks[i].noteResumed(db, p.From), p.Disks[i].unseal(db), w.salvage(ctx, dir)); err == nil {
-		err = p.write(w, p.Disks[i], layout, self.ID, standing)
+		err = p.write(ctx, w, p.Disks[i], layout, self.ID, standing)
 	}
 	if err := errors.Join(err, db.Close()); err != nil {
 		return false, err
@@ -151,7 +150,7 @@ func (d Disk) unseal(db *store.Store) error {
 }
 
 // write commits what is left to do after the salvage.
-func (p *Plan) write(w *writer, disk Disk, layout *topology.Map, self replica.NodeID, standing replica.Standing) error {
+func (p *Plan) write(ctx context.Context, w *writer, disk Disk, layout *topology.Map, self replica.NodeID, standing replica.Standing) error {
 	records := p.records(layout)
 	for _, slot := range slices.Sorted(maps.Keys(records)) {
 		if err := w.merge(layout.Locate(slot).Group, []replica.Entry{{Slot: slot, Record: records[slot]}}); err != nil {
@@ -161,6 +160,8 @@ func (p *Plan) write(w *writer, disk Disk, layout *topology.Map, self replica.No
 	if err := w.commit(); err != nil {
 		return err
 	} else if err := p.clearLeftovers(w.db, disk.Leftovers, layout, records); err != nil {
+		return err
+	} else if err := w.db.TakeBack(ctx, stream.SetOf(p.Untrimmed, seal.Retired)); err != nil {
 		return err
 	}
 	groups, ids := p.groups(layout), slices.Concat(layout.GroupsOf(self), w.survives, w.db.Groups())
@@ -189,9 +190,7 @@ func (p *Plan) write(w *writer, disk Disk, layout *topology.Map, self replica.No
 // on those promises, it is Sealed, and every replica takes that marker before it votes.
 func (p *Plan) markersOf(layout *topology.Map, group uint32, begins replica.Recovery) *seal.Markers {
 	here := func(spans []stream.Span, stage seal.Stage) *seal.Markers {
-		// The plan brings no batch, so it trims no chain in its own group. A survivor that has the trim passes it on.
-		trims := admin.TrimsAmong(slices.DeleteFunc(slices.Clone(spans), func(s stream.Span) bool { return layout.GroupOf(s.Bound) != group }))
-		return stream.SetOf(trims.Cut(spansOf(layout, group, spans)), stage)
+		return stream.SetOf(spansOf(layout, group, spans), stage)
 	}
 	everywhere, loose := p.retirementsOf(group)
 	switch retired := here(everywhere, seal.Retired); {

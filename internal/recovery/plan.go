@@ -31,6 +31,8 @@ type Plan struct {
 	// Retired has the spans that any group on any disk has retired. Every group gets them, since one that has lost all its
 	// markers would let late rivals win those slots again.
 	Retired []stream.Span `json:"retired,omitempty"`
+	// Untrimmed has the trims of which no disk holds the batch that they kept. Every group drops them: see trims.go.
+	Untrimmed []stream.Span `json:"untrimmed,omitempty"`
 	// Spared says which groups get only the strict part of one of those: see [Plan.findSpared].
 	Spared []retention.ImposedSeal `json:"spared,omitempty"`
 	// Sealed has the other spans that any group has sealed, or begun to seal. Every group gets those too.
@@ -116,6 +118,7 @@ func NewPlan(file *topology.Map, surveys []*Survey, choices Choices) (*Plan, *Re
 	}
 	p.To = layout.Cluster.String()
 	p.Retired, p.Sealed = spansByStage(markers)
+	p.cutTrims(surveys)
 	if err := p.checkViable(layout); err != nil {
 		return nil, nil, err
 	} else if p.Spared, err = p.findSpared(old, surveys); err != nil {

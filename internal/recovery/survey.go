@@ -55,6 +55,8 @@ type Survey struct {
 	Retired []stream.Span `json:"retired,omitempty"`
 	// Sealed has the other spans that any of its groups has sealed, or begun to seal.
 	Sealed []stream.Span `json:"sealed,omitempty"`
+	// LastBatches has the slot of the directory's last batch of each chain: see trims.go.
+	LastBatches []string `json:"last_batches,omitempty"`
 	// RecoveredTo has the clusters of which the directory shows that a recovery began them.
 	RecoveredTo []string `json:"recovered_to,omitempty"`
 	// Handovers has what it holds of those to the Owner's cluster and to RecoveredFrom: see [retention.Handover.Take].
@@ -67,6 +69,7 @@ type Survey struct {
 	markers    *seal.Markers
 	mapVersion uint32
 	logs       oncelog.LongLogs
+	batches    lastBatches
 	unsealed   []uint32 // see seenFrom
 }
 
@@ -123,7 +126,7 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 	}
 	defer func() { err = errors.Join(err, dir.Close()) }()
 
-	s := &Survey{Node: name, Owner: dir.Owner, Groups: map[uint32]Holdings{}, Decisions: Records{}, Conflicts: Records{}, Handovers: map[string]retention.Handover{}, logs: oncelog.LongLogs{}}
+	s := &Survey{Node: name, Owner: dir.Owner, Groups: map[uint32]Holdings{}, Decisions: Records{}, Conflicts: Records{}, Handovers: map[string]retention.Handover{}, logs: oncelog.LongLogs{}, batches: lastBatches{}}
 	witnesses, err := dir.Witnesses()
 	if err != nil {
 		return nil, err
@@ -148,6 +151,7 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 	}
 	if s.State.Damage != "" {
 		clear(s.Groups) // the headers speak for records that may be lost
+		clear(s.batches)
 		damaged = true
 	}
 	salvaged := func(group uint32, records int, marked bool) {
@@ -176,6 +180,7 @@ func Take(ctx context.Context, name string, opts store.Options) (_ *Survey, err 
 	}
 	s.LogEnds, s.LogSizes = s.logs.Ends()
 	s.Retired, s.Sealed = spansByStage(s.markers)
+	s.LastBatches = s.batches.outside(s.markers)
 	s.noteFinished()
 	return s, err
 }
@@ -237,6 +242,7 @@ func (s *Survey) read(db *store.Store, plans []stopped.Recovery, recovered bool)
 func (s *Survey) note(held *Holdings, entry replica.Entry) bool {
 	held.noteUndecided(entry)
 	s.logs.Note(entry.Slot, entry.Record)
+	s.batches.note(entry)
 	if digits, isMap := strings.CutPrefix(entry.Slot, topology.FilePrefix); isMap {
 		version, _ := strconv.ParseUint(digits, 10, 32) // only nodes can name such a slot
 		s.LastVersion = max(s.LastVersion, uint32(version))

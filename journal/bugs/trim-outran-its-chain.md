@@ -6,8 +6,8 @@
 
 **Cause.** Every group knows a trim, and only the chain's own has the batch that it keeps.
 
-**Fix.** One rule, `admin.Trims`: a trim goes only as far as the last batch that goes with it. A recovery brings no batch, so it leaves a trim in the chain's own group to that group's survivors. To let the chain go on beyond the trim was rejected: the number of its last entry is not known there.
+**Fix.** One rule, `admin.Trims`: a trim goes only as far as the last batch that goes with it. The first form of that rule for a recovery [was not enough](recovery-kept-a-stale-trim.md). To let the chain go on beyond the trim was rejected: the number of its last entry is not known there.
 
-**Test.** `TestATrimIsImportedOnlyUpToTheLastBatchOfTheInput`, `TestATrimIsRestoredOnlyUpToTheLastBatchThatTheBackupHas`, `TestAChainWhoseGroupIsLostIsNotLeftWithOnlyItsTrim`.
+**Test.** `TestATrimIsImportedOnlyUpToTheLastBatchOfTheInput`, `TestATrimIsRestoredOnlyUpToTheLastBatchThatTheBackupHas`, `TestATrimIsRecoveredInEveryGroupOnlyUpToTheLastBatchOfAnyDisk`.
 
 **Cost.** Up to one batch that was trimmed comes back. With trims, an import reads its copy once more, and a restore reads segments and tables until it has found each kept batch.

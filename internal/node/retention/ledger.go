@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/chain"
 	"github.com/verdict-project/verdict/internal/node/cmdtoken"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -71,7 +72,8 @@ func (k *Coordinator) known() Ledger {
 }
 
 // learn takes in a decided version. A recovery pauses every rule, since it may have lost the version that ended one. It also
-// drops the seals that were under way, which would call a lost decision void before an import could restore it.
+// drops the seals that were under way, which would call a lost decision void before an import could restore it. And it drops the trims,
+// since it may have lost the batch that one was to keep.
 func (k *Coordinator) learn(text []byte) error {
 	var l Ledger
 	if err := json.Unmarshal(text, &l); err != nil {
@@ -81,7 +83,7 @@ func (k *Coordinator) learn(text []byte) error {
 		for i := range l.Rules {
 			l.Rules[i].Paused = true
 		}
-		l.UnderWay = slices.DeleteFunc(l.UnderWay, func(p Pending) bool { return !p.Retire })
+		l.UnderWay = slices.DeleteFunc(l.UnderWay, func(p Pending) bool { return !p.Retire || chain.IsTrim(p.Span.Span) })
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -216,7 +218,7 @@ func (k *Coordinator) receipt(ctx context.Context, o Order, proposed []byte) (r 
 }
 
 // Receipts returns those of all the orders that were finished before the call, the oldest first.
-// It leaves out the seals that a recovery has not kept: see [Handover].
+// It leaves out the seals that a recovery has not kept (see [Handover]), and the trims from before one, which it may have taken back.
 func (k *Coordinator) Receipts(ctx context.Context) ([]Receipt, error) {
 	unsealed, err := handedOver[bool](ctx, k, unsealedPart)
 	if err != nil {
@@ -224,7 +226,7 @@ func (k *Coordinator) Receipts(ctx context.Context) ([]Receipt, error) {
 	}
 	receipts := []Receipt{}
 	err = eachUnder(ctx, k, receiptPrefix, func(slot string, r Receipt) {
-		if len(unsealed) == 0 || r.Retire || slot == k.receiptSlot(r.Order) {
+		if (len(unsealed) == 0 || r.Retire) && !chain.IsTrim(r.Span.Span) || slot == k.receiptSlot(r.Order) {
 			receipts = append(receipts, r)
 		}
 	})
