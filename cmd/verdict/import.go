@@ -38,7 +38,8 @@ A pipe must carry a whole export, or come with --count, since its writer may die
 Input of over 8 MiB is copied to TMPDIR meanwhile, and needs room there.
 
 Each line is proposed with its key and time, so a winner's retry wins here too.
-A slot that has decided something else keeps that, and its name is printed.
+A slot that has decided something else keeps that, and its name is printed. So
+are the later claims and releases in that slot's log of once, which are left out.
 It is safe to run again.
 
 With TLS a win belongs to an identity, which an export gives as "owner". That is
@@ -173,6 +174,9 @@ func (o *importOptions) run(cmd *cobra.Command, paths []string) error {
 	if retired -= lost; retired > 0 {
 		cmd.PrintErrf("%d more are of retired slots, which stay retired.\n", retired)
 	}
+	if checked.LeftOut > 0 {
+		cmd.PrintErrf("%d of the printed slots were left out, since they follow a conflict in a log of once.\n", checked.LeftOut)
+	}
 	if rules.Load() > 0 {
 		cmd.PrintErrln("Retention rules that this cluster lacked are PAUSED: 'verdict books' lists them, and 'verdict retention set' starts one.")
 	}
@@ -181,7 +185,7 @@ func (o *importOptions) run(cmd *cobra.Command, paths []string) error {
 			"of release 0.2.0 has closed them here. To keep them, import one export of the rule's whole prefix into a new cluster", lost, conflicts))
 	}
 	if conflicts > 0 {
-		return exit(exitNo, fmt.Errorf("%d slots had decided something else or were sealed, and stay so; 'verdict inspect SLOT' shows what", conflicts))
+		return exit(exitNo, fmt.Errorf("%d slots had decided something else or were sealed, and stay so; 'verdict inspect SLOT' shows what", conflicts-checked.LeftOut))
 	}
 	return nil
 }

@@ -11,7 +11,6 @@ import (
 	"strconv"
 
 	"github.com/verdict-project/verdict/internal/core/chain"
-	"github.com/verdict-project/verdict/internal/core/once"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -32,18 +31,20 @@ type Checked struct {
 	Importer
 	// Lines and Decisions count those of all the inputs.
 	Lines, Decisions int
+	// LeftOut counts the conflicts of Load that only follow another in a log of once, and were not proposed.
+	LeftOut int
 
-	plan     *importPlan
-	copy     spool // each decision after its position, which is the number that its line would have if the inputs were joined
-	copied   io.ReaderAt
-	trimmed  *seal.Markers // by the plan
-	releases bool          // some line is one of once
+	plan    *importPlan
+	later   followers
+	copy    spool // each other decision after its position, which is the number that its line would have if the inputs were joined
+	copied  io.ReaderAt
+	trimmed *seal.Markers // by the plan
 }
 
 // Check reads the inputs to their ends, and fails if there is any reason, known beforehand, to refuse a part of them.
 // The caller must close the result.
 func (im Importer) Check(ctx context.Context, inputs ...Input) (_ *Checked, err error) {
-	c := &Checked{Importer: im, plan: im.newPlan()}
+	c := &Checked{Importer: im, plan: im.newPlan(), later: followers{byName: map[string][]follower{}}}
 	slots := rivals{perRun: digestsPerRun}
 	defer func() {
 		if slots.runs.close(); err != nil {
@@ -74,6 +75,8 @@ func (im Importer) Check(ctx context.Context, inputs ...Input) (_ *Checked, err 
 	}
 	if c.copied, err = c.copy.finish(); err != nil {
 		return nil, err
+	} else if c.later.spooled, err = c.later.lines.finish(); err != nil {
+		return nil, err
 	} else if err := c.cutTrims(); err != nil {
 		return nil, err
 	}
@@ -101,9 +104,12 @@ func (c *Checked) read(ctx context.Context, from Input, slots *rivals) error {
 				signs.add(l)
 			}
 		}
-		c.releases = c.releases || isRelease(l.Decision)
 		c.Lines, c.Decisions = start+l.Number, c.Decisions+1
-		_, err := fmt.Fprintf(&c.copy, "%d %s\n", c.Lines, l.toSend())
+		text := l.toSend()
+		taken, err := c.later.add(c.Lines, l.Decision, text)
+		if !taken {
+			_, err = fmt.Fprintf(&c.copy, "%d %s\n", c.Lines, text)
+		}
 		if err := cmp.Or(err, slots.add(c.Lines, l.Decision)); err != nil {
 			return err
 		}
@@ -116,61 +122,39 @@ func (c *Checked) read(ctx context.Context, from Input, slots *rivals) error {
 }
 
 // Load makes the changes. It returns how many lines are done with.
-//
-// A release of once says that the run before it did nothing. If its log has gone another way in this cluster, that is another's run,
-// and the action could be done twice. So releases go last, and only into logs that have had no conflict. The others count as conflicts.
 func (c *Checked) Load(ctx context.Context) (done int, _ error) {
-	im, diverged := c.Importer, map[string]bool{}
-	var left Imported
+	im, retired := c.Importer, 0
 	im.Progress = func(line, decisions int, result Imported) {
 		for _, slot := range result.Conflicts {
-			if name, _, is := once.CutSlot(slot); is && c.releases {
-				diverged[name] = true
-			}
+			c.later.stopAt(slot)
+			c.plan.logs.NoteConflict(slot)
 		}
 		done = max(done, line)
 		c.Progress(done, decisions, result)
 	}
 	_, err := im.load(ctx, c.plan, 0, func(yield func(numbered, error) bool) {
 		for l, err := range c.decisions {
-			if err == nil && c.trimmed.Len() > 0 && c.trimmed.Stage(l.parseIf(batchSign).Slot) == seal.Retired {
-				left.Retired++
-			} else if (err != nil || !c.releases || !isRelease(l.parseIf(onceSign))) && !yield(l, err) {
+			if err == nil && c.trimmed.Len() > 0 && c.trimmed.Stage(l.batchSlot()) == seal.Retired {
+				retired++
+			} else if !yield(l, err) {
 				return
 			}
 		}
-		if !c.releases || !yield(numbered{}, nil) {
-			return
-		}
-		for l, err := range c.decisions {
-			d := l.parseIf(onceSign)
-			if name, _, _ := once.CutSlot(d.Slot); isRelease(d) && diverged[name] {
-				left.Conflicts = append(left.Conflicts, d.Slot)
-			} else if (err != nil || isRelease(d)) && !yield(l, err) {
-				return
-			}
-		}
+		c.later.rounds(yield)
 	})
-	if count := left.Retired + len(left.Conflicts); count > 0 && err == nil {
-		im.Progress(c.Lines, count, left)
+	if c.LeftOut = len(c.later.leftOut); retired+c.LeftOut > 0 && err == nil {
+		done = c.Lines
+		c.Progress(done, retired+c.LeftOut, Imported{Retired: retired, Conflicts: c.later.leftOut})
 	}
 	return done, err
-}
-
-func isRelease(d Decision) bool {
-	_, n, is := once.CutSlot(d.Slot)
-	if !is {
-		return false
-	}
-	record, valid := once.Decode(d.Value, n, once.Record{})
-	return valid && record.Kind == once.Release
 }
 
 // decisions reads the copy.
 func (c *Checked) decisions(yield func(numbered, error) bool) {
 	lines := bufio.NewReaderSize(io.NewSectionReader(c.copied, 0, c.copy.size), maxLine)
-	for range c.Decisions {
+	for at := int64(0); at < c.copy.size; {
 		text, err := lines.ReadBytes('\n')
+		at += int64(len(text))
 		digits, text, _ := bytes.Cut(text, []byte(" "))
 		position, bad := strconv.Atoi(string(digits))
 		if !yield(numbered{position, text}, cmp.Or(err, bad)) {
@@ -186,7 +170,7 @@ func (c *Checked) cutTrims() error {
 		return nil
 	}
 	for l, err := range c.decisions {
-		if trims.Note(l.parseIf(batchSign).Slot); err != nil {
+		if trims.Note(l.batchSlot()); err != nil {
 			return err
 		}
 	}
@@ -199,16 +183,17 @@ func (c *Checked) cutTrims() error {
 	return nil
 }
 
-// Every line of the copy with a batch of a chain, or a record of once, has one of these.
-const batchSign, onceSign = `\u001fb`, "/once/"
-
-// parseIf returns the zero Decision for a line without a sign, which spares most lines the parsing.
-func (n numbered) parseIf(sign string) (d Decision) {
-	if bytes.Contains(n.text, []byte(sign)) {
+// batchSlot returns the slot of a line that may have a batch of a chain. It spares most lines the parsing.
+func (n numbered) batchSlot() string {
+	var d Decision
+	if bytes.Contains(n.text, []byte(`\u001fb`)) {
 		_ = d.UnmarshalJSON(n.text) // it has been checked
 	}
-	return d
+	return d.Slot
 }
 
 // Close frees the copy of the input.
-func (c *Checked) Close() { c.copy.close() }
+func (c *Checked) Close() {
+	c.copy.close()
+	c.later.lines.close()
+}

@@ -6,8 +6,6 @@
 
 **Cause.** Each slot of a log was proposed by itself.
 
-**Fix.** Releases go last, and only into logs without a conflict. Results still go in, since they keep an action from running again. A file that has the release and none of the conflicting slots is not caught.
+**Fix.** Releases went last, and only into logs without a conflict. That [was not enough](import-mixed-two-logs-of-once.md), and each log now goes in order.
 
 **Test.** `TestAReleaseIsNotImportedBehindAnotherCallersClaim`.
-
-**Cost.** Input with releases is read once more.

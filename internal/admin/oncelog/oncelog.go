@@ -136,6 +136,13 @@ func (logs LongLogs) NoteRetired(spans []stream.Span) (doubtful LongLogs) {
 	return doubtful
 }
 
+// NoteConflict takes a slot in which the cluster has something else. Its log gets no copy of a claim or a release, which may be of another history.
+func (logs LongLogs) NoteConflict(slot string) {
+	if !onceOutcome.MatchString(logs[Of(slot)].Proposal.Value) {
+		delete(logs, Of(slot))
+	}
+}
+
 // Held returns what a cluster holds in a slot.
 type Held func(slot string) ([]paxos.Proposal, error)
 
