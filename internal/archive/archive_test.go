@@ -199,6 +199,33 @@ func TestBucket(t *testing.T) {
 			}
 		}
 	})
+	t.Run("keys may be denied a file that is absent", func(t *testing.T) {
+		writer := server.Open(t, "hidden")
+		mustPut(t, writer, "f", nil)
+		mustPut(t, server.Open(t, "marked"), "f", nil)
+		if err := archive.DeleteMarker(t.Context(), writer); err != nil {
+			t.Fatal(err)
+		}
+		with(t, func(*http.Request) archivetest.Fault { return archivetest.HideAbsence })
+		mustLack(t, server.Open(t, "hidden"), "g")
+		if all, err := server.Open(t, "hidden").List(t.Context(), ""); err != nil || len(all) != 1 {
+			t.Error(all, err)
+		}
+		with(t, func(r *http.Request) archivetest.Fault {
+			if !r.URL.Query().Has("list-type") {
+				return archivetest.Deny
+			} else if query := r.URL.Query(); query.Get("prefix") == "marked/" && query.Get("start-after") == "" {
+				return archivetest.ListNothing
+			}
+			return archivetest.None
+		})
+		if _, err := server.Open(t, "hidden").Get(t.Context(), "f"); !errors.As(err, new(archive.PassingError)) || errors.Is(err, fs.ErrNotExist) {
+			t.Error("a file that is listed and denied: ", err)
+		}
+		if all, err := server.Open(t, "marked").List(t.Context(), ""); !errors.As(err, new(archive.PassingError)) {
+			t.Error("an empty listing was believed: ", all, err)
+		}
+	})
 	t.Run("a write that overlaps another is repeated, and proves nothing", func(t *testing.T) {
 		mustPut(t, server.Open(t, "overlap"), "f", nil)
 		var writes atomic.Int32

@@ -20,7 +20,8 @@ import (
 // 404, and a write that overlaps another gets 409. So only these count:
 //
 //   - A listing is whole if it reaches the marker, which sorts after every file. It may still lack the latest files.
-//   - A file is absent if the storage says NoSuchKey several times, and a whole listing lacks it each time.
+//   - A file is absent if the storage says NoSuchKey several times, and a whole listing lacks it each time. To keys that may list
+//     only under a prefix, it may say AccessDenied instead.
 //   - A name is taken if the storage says PreconditionFailed, and then shows another writer's file.
 //
 // Every other failure is a PassingError.
@@ -96,28 +97,48 @@ func (b *bucket) checkListing(ctx context.Context, files int, marked bool) error
 			return err
 		}
 	} else if !b.seenMarker.Load() && (files > 0 || !b.seenFiles.Load()) {
-		marker, _, _, err := b.s3.GetObject(ctx, b.name, b.prefix+markerName, minio.GetObjectOptions{})
-		if says(err, minio.NoSuchKey) {
-			return nil
-		} else if err != nil {
-			return b.failed("get", markerName, err)
+		if found, err := b.findMarker(ctx); err != nil || !found {
+			return err
 		}
-		marker.Close()
 	}
 	return b.failed("list", "", errPartialListing)
+}
+
+// findMarker looks for a marker that a listing lacks.
+func (b *bucket) findMarker(ctx context.Context) (found bool, _ error) {
+	marker, _, _, err := b.s3.GetObject(ctx, b.name, b.prefix+markerName, minio.GetObjectOptions{})
+	switch {
+	case err == nil:
+		marker.Close()
+		return true, nil
+	case says(err, minio.NoSuchKey):
+		return false, nil
+	case !says(err, minio.AccessDenied):
+		return false, b.failed("get", markerName, err)
+	}
+	// A server that refuses the keys for a while refuses this too.
+	for object := range b.s3.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix, StartAfter: b.prefix + markerName[:1]}) {
+		if object.Err != nil || object.Key == b.prefix+markerName {
+			return true, b.failed("list", "", object.Err)
+		}
+	}
+	return false, ctx.Err()
 }
 
 // open returns fs.ErrNotExist only for a file that is absent.
 func (b *bucket) open(ctx context.Context, name string) (io.ReadCloser, minio.ObjectInfo, error) {
 	for times := 1; ; times++ {
 		body, info, _, err := b.s3.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
-		if !says(err, minio.NoSuchKey) {
+		if !says(err, minio.NoSuchKey) && !says(err, minio.AccessDenied) {
 			return body, info, b.failed("get", name, err)
 		}
+		refusal := err
 		listed, err := b.List(ctx, name)
 		switch stays := len(listed) > 0 && listed[0].Name == name; {
 		case err != nil:
 			return nil, info, err
+		case stays && says(refusal, minio.AccessDenied):
+			return nil, info, b.failed("get", name, refusal)
 		case times == evidenceNeeded && stays:
 			return nil, info, b.failed("get", name, errors.New("the storage lists it, and says that it has no such file; if that lasts, delete it there"))
 		case times == evidenceNeeded:

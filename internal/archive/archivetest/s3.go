@@ -49,6 +49,8 @@ const (
 	Overlap           // 409, as for a request that overlaps another
 	ListNothing       // a listing is empty, as while SeaweedFS stops
 	Chunked           // the answer has no Content-Length
+	HideAbsence       // 403 in place of a 404, as for keys that may list only under a prefix
+	Deny              // 403, whatever the server has
 )
 
 // Server is SeaweedFS on loopback.
@@ -125,6 +127,19 @@ func (s *Server) proxy(to *url.URL) http.HandlerFunc {
 		case NoSuchKey:
 			http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
 			return
+		case Deny:
+			http.Error(w, accessDenied, http.StatusForbidden)
+			return
+		case HideAbsence:
+			pass.ModifyResponse = func(a *http.Response) error {
+				if a.StatusCode != http.StatusNotFound {
+					return nil
+				}
+				a.Header.Del("Content-Length")
+				defer a.Body.Close()
+				a.StatusCode, a.Body = http.StatusForbidden, io.NopCloser(strings.NewReader(accessDenied))
+				return nil
+			}
 		case Overlap:
 			http.Error(w, "<Error><Code>ConditionalRequestConflict</Code></Error>", http.StatusConflict)
 			return
@@ -164,6 +179,8 @@ func (s *Server) proxy(to *url.URL) http.HandlerFunc {
 		pass.ServeHTTP(w, r)
 	}
 }
+
+const accessDenied = "<Error><Code>AccessDenied</Code></Error>"
 
 var errCut = errors.New("cut")
 
