@@ -545,6 +545,9 @@ The test now demands a refusal there, and goes on with a trim by the Go client. 
 `TestTextThatADatabaseMayHaveChangedNeedsAFlag` again demands that `C:\\temp` alone is refused, as it first did. Three more of its cases changed from passing to refused, and none the other way.
 `TestAWrongKeyIsRefusedAndNoPrivateOneIsShown` demanded that a private key after a space is refused. Such a file is now read, and the case has become a key with a space inside it.
 The test of `once` after an import gives its pipe `--count`. A second reader found the first two as strict.
+Another has compared all three, and `TestNoShareJoinsARunThatHasNone`, with their earlier forms, and found each as strict. The text that is still cleared, such as `C:\\temp` beside a sound line, passed before too. The key after a space must now decrypt, and a pipe without a count is refused in `import_resumed.txtar`.
+
+`TestAChainWhoseGroupIsLostIsNotLeftWithOnlyItsTrim` looked only at the chain's own group, which [hid a bug](bugs/recovery-kept-a-stale-trim.md). It is now the first case of `TestATrimIsRecoveredInEveryGroupOnlyUpToTheLastBatchOfAnyDisk`, which looks at all. That has had no second reader.
 
 ## Withdrawals, and the time that a claim states
 

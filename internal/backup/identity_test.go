@@ -176,6 +176,41 @@ func TestAcceptedDamageCostsOnlyOneWriteOfAMergedSegment(t *testing.T) {
 	}
 }
 
+func TestASegmentWithoutItsHeaderIsRestoredUnlessItMayBeOfAnotherBackup(t *testing.T) {
+	for name, want := range map[string]string{"plain": "0=v 1=v 2=v", "encrypted": "0=v 1=v 2=v", "mixed": "0=v 2=v", "doubled": "0=v 2=v"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var public, private archive.Keys
+			if name == "encrypted" {
+				public, private = newKeys(t)
+			}
+			fill := func(cluster string, count int) (Folder, []segment) {
+				f, _ := memFolder(t)
+				f.Keys = private
+				w, err := openWriter(t.Context(), f, cluster, public)
+				must(t, err)
+				for i := range count {
+					must(t, w.append(t.Context(), header{Decisions: 1, place: place{Complete: time.Now()}}, fmt.Appendf(nil, `{"slot":"%d","value":"v","key":"k"}`+"\n", i)))
+				}
+				return f, w.segments()
+			}
+			spoil := func(b []byte) []byte { b[40]++; return b }
+			f, own := fill("old", 3)
+			rewrite(t, f, f, own[1].name(), spoil)
+			if other, foreign := fill("other", 4); name == "mixed" {
+				rewrite(t, other, f, foreign[3].name(), slices.Clone)
+			} else if name == "doubled" {
+				rewrite(t, other, f, foreign[1].name(), spoil)
+			}
+			c := startTarget(t)
+			if state, err := c.restore(f, true); err != nil || state.Complete != Stamp(own[0].Complete) {
+				t.Error(state, err)
+			}
+			c.expect(want)
+		})
+	}
+}
+
 func TestTheTablesOfBothMixedBackupsAreRestored(t *testing.T) {
 	t.Parallel()
 	old, target := newTabled(2, 9), startTarget(t)

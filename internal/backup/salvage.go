@@ -107,13 +107,17 @@ func (r *tableReader) readAhead(size int) (enough bool, err error) {
 	return false, err
 }
 
-// salvageSegments adds the unsound segments that have a sound header of the cluster and no sound parts. They follow the unbroken ones,
+// salvageSegments adds the unsound segments that are of the cluster and have no sound parts. They follow the unbroken ones,
 // so no time, seal or place of progress rests on them.
 func (r *Report) salvageSegments(ctx context.Context, f Folder) error {
 	defer r.findConflicts()
 	for _, u := range r.unsound {
 		s := u.segment
-		if !r.broken || s.Cluster != r.Cluster || s.End == "" || slices.ContainsFunc(r.sound, func(other segment) bool { return s.covers(&other) || other.covers(&s) }) {
+		if s.End == "" {
+			s.header = r.standIn(&s)
+		}
+		soundKin := func(other segment) bool { return !other.salvaged && (s.covers(&other) || other.covers(&s)) }
+		if !r.broken || s.Cluster != r.Cluster || slices.ContainsFunc(r.sound, soundKin) {
 			continue
 		}
 		lines, err := f.soundLines(ctx, &s)
@@ -127,6 +131,20 @@ func (r *Report) salvageSegments(ctx context.Context, f Folder) error {
 		r.sound, r.Decisions = slices.Insert(r.sound, r.unbroken, s), r.Decisions+s.Decisions
 	}
 	return nil
+}
+
+// standIn returns a header for a segment whose own is lost, or else none. Only that header named its cluster. So the segment is taken
+// for this backup's only if no file shows another backup, and no other file has its numbers.
+func (r *Report) standIn(s *segment) header {
+	rival := func(other segment) bool {
+		foreign := other.Cluster != "" && other.Cluster != r.Cluster
+		return foreign || other.name() != s.name() && other.first <= s.last && s.first <= other.last && !s.covers(&other) && !other.covers(s)
+	}
+	if r.mixed || slices.ContainsFunc(r.sound, rival) || slices.ContainsFunc(r.unsound, func(u unsound) bool { return rival(u.segment) }) {
+		return header{}
+	}
+	last := r.sound[len(r.sound)-1]
+	return header{Format: last.Format, Cluster: last.Cluster, Backup: last.Backup, place: last.place}
 }
 
 // soundLines yields the text of each member of a damaged segment that passes its own checksum, and has only valid decisions.

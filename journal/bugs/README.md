@@ -536,3 +536,7 @@ Found in release 0.2.0:
 - [The runners' witness swallowed signals](a-witness-swallowed-signals.md)
 - [The mended middleware erred in three new ways](the-mended-middleware-erred-anew.md)
 - [`/proc` hid a leader's command from its runner](proc-hid-a-leaders-command.md)
+- [A recovery kept a trim that had outrun its chain](recovery-kept-a-stale-trim.md)
+- [An import mixed two histories of a log of `once`](import-mixed-two-logs-of-once.md)
+- [A `403` for an absent file blocked a sound backup](a-403-for-an-absent-file.md)
+- [`--accept-damage` dropped a segment for one bit of its header](a-lost-header-cost-its-segment.md)

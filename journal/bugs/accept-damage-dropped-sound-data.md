@@ -6,7 +6,7 @@
 
 **Cause.** Only the index named the data. A run did not record what it left out, so the next could not know that it would repeat every load.
 
-**Fix.** The data is found by its name, and each sound piece by its checksum. The cluster's map has a hash of what is left out, and a run with the same hash goes on. Of a damaged segment, the header and each member that passes its own checksum are used. One whose header is damaged is left out whole, since nothing else shows its cluster.
+**Fix.** The data is found by its name, and each sound piece by its checksum. The cluster's map has a hash of what is left out, and a run with the same hash goes on. Of a damaged segment, the header and each member that passes its own checksum are used. One whose header is damaged was [at first left out whole](a-lost-header-cost-its-segment.md).
 
 **Test.** `TestAcceptedDamageCostsOnlyThePiecesThatAreDamaged`, `TestAcceptedDamageCostsOnlyOneWriteOfAMergedSegment`, `TestAnInterruptedRestoreOfTheSameDamageGoesOn`.
 
