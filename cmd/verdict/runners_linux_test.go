@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -118,10 +119,9 @@ func TestRunners(t *testing.T) {
 		run(kind+" passes on a signal for it and its children", func(t *testing.T) {
 			s := start(t, "echo begun >&2; "+idle, kind, "run", "children").hear("begun")
 			all, _ := procfs.AllProcs()
-			for _, p := range all {
-				if stat, _ := p.Stat(); stat.PPID == s.Process.Pid {
-					_ = syscall.Kill(p.PID, syscall.SIGTERM)
-				}
+			children := slices.DeleteFunc(all, func(p procfs.Proc) bool { stat, _ := p.Stat(); return stat.PPID != s.Process.Pid })
+			for _, p := range children { // all are listed first, as by pkill, since the runner adopts the orphans of each
+				_ = syscall.Kill(p.PID, syscall.SIGTERM)
 			}
 			_ = s.Process.Signal(syscall.SIGTERM)
 			s.end()

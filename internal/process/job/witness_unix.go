@@ -31,6 +31,7 @@ func startWitness(ownGroup bool) *witness {
 	if err != nil || w.shell.Start() != nil {
 		return nil
 	}
+	w.hasDied() // which waits until there is a subshell
 	return w
 }
 
