@@ -172,7 +172,9 @@ func (l *link) run(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, deadTimeout)
 	dial := c.dial
 	if c.carriesRequests() {
-		dial = c.dialer.DialWeb
+		dialer := c.dialer
+		dialer.Urgent = c.kind >= endLane
+		dial = dialer.DialWeb
 	}
 	conn, named, err := dial(ctx, l.address)
 	cancel()

@@ -15,7 +15,9 @@ const (
 
 	// These carry requests of the HTTP interface.
 	requestLane
-	pageLane    // for listings and the entries of chains, whose answers may be large
+	pageLane // for listings and the entries of chains, whose answers may be large
+
+	// The requests of these go ahead of the client's others at a node.
 	endLane     // for the ends and withdrawals of runs, and resignations
 	beatLane    // for the heartbeat
 	renewalLane // for terms

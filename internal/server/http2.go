@@ -17,6 +17,7 @@ import (
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/server/slow"
 	"github.com/verdict-project/verdict/internal/server/tenant"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // In HTTP/2, a PUT or GET of a slot has no goroutine. The connection's reader checks it with the functions of slots.go, and
@@ -77,7 +78,7 @@ func (m *multiplexer) Open(s *h2.Stream, r *http.Request) {
 	name, query, isSlot := cutSlotTarget(r.RequestURI)
 	// No flood may make a probe late, since clients and balancers judge a node by it. A balancer carries those of many.
 	exempt := isProbe(r.RequestURI) && (who.id == nil || r.Header["X-Forwarded-For"] != nil || m.conn.MayProbe())
-	exempt = exempt || who.id != nil && GoesAhead(r.Method, r.RequestURI)
+	exempt = exempt || who.id != nil && (GoesAhead(r.Method, r.RequestURI) || stream.TendsItsConnection(r))
 	if who.id != nil && who.id.Rate > 0 {
 		if r.Header["X-Forwarded-For"] != nil {
 			m.conn.Share()

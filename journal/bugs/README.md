@@ -540,3 +540,4 @@ Found in release 0.2.0:
 - [An import mixed two histories of a log of `once`](import-mixed-two-logs-of-once.md)
 - [A `403` for an absent file blocked a sound backup](a-403-for-an-absent-file.md)
 - [`--accept-damage` dropped a segment for one bit of its header](a-lost-header-cost-its-segment.md)
+- [Renewals waited behind a ping](renewals-waited-behind-a-ping.md)

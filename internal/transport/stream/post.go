@@ -201,7 +201,9 @@ func (p *Poster) exchange(ctx context.Context, call Call, heard func()) (*http.R
 	if err != nil {
 		return nil, nil, errors.Unwrap(err) // the whole would quote the URL, which may hold the token of a run or a term
 	}
-	maps.Copy(request.Header, r.Header)
+	if maps.Copy(request.Header, r.Header); call.Web == nil && p.dialer.Urgent {
+		request.Header.Set(ProbeHeader, "1")
+	}
 	// A load balancer chooses anew for each request, and a new connection may show another certificate.
 	if p.binding.Cluster != "" {
 		request.Header.Set(clusterHeader, p.binding.Cluster)
@@ -288,6 +290,11 @@ func ReadPosted(r *http.Request) (Call, error) {
 		return Call{}, errors.New("the body is not a call of the Go client; other clients use /v1/slots")
 	}
 	return decodeCall(body)
+}
+
+// TendsItsConnection reports whether a request has [ProbeHeader], at a path where clients send that.
+func TendsItsConnection(r *http.Request) bool {
+	return r.Header[ProbeHeader] != nil && (r.RequestURI == Path || r.RequestURI == "/v1/" || r.RequestURI == "/v1/cluster")
 }
 
 // WritePosted answers a posted call.

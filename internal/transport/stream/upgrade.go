@@ -23,6 +23,9 @@ const (
 	Path = "/v1/stream"
 	// Protocol names the frames' format, and its version.
 	Protocol = "verdict/1"
+	// ProbeHeader marks a request by which a client tends a connection. A rate limit does not hold it back, since the beats and
+	// renewals on that connection would wait behind it, or the client would give the connection up.
+	ProbeHeader = "Verdict-Probe"
 
 	clusterHeader   = access.ClusterHeader
 	maxProblemBytes = 4 << 10
@@ -57,6 +60,8 @@ type Dialer struct {
 	access.Client
 	// Connect, unless nil, opens the connections, and looks up the names too.
 	Connect func(ctx context.Context, network, address string) (net.Conn, error)
+	// Urgent gives [ProbeHeader] to the frames of a Caller from DialWeb, which are only the client's own.
+	Urgent bool
 }
 
 // connect opens a connection to a node, without any TLS.

@@ -24,6 +24,7 @@ const PROBE_HEDGE_DELAY = 500; // doubles with each hedge
 const DISTANCE_PROBES = 4; // the first includes a handshake, so it says little about distance
 const SHARE_FOR_WAITS = 7 / 8; // of the streams that the server allows; the rest are kept for calls that end soon
 const NEARBY = 5; // differences in distance well below this do not matter
+const AS_PROBE = {'verdict-probe': '1'}; // or a rate limit would hold it back, and the beats behind it
 
 export const UNNAMED = 'its reply names no cluster; it must be a node, or a proxy that passes on Verdict-Cluster';
 
@@ -160,7 +161,7 @@ export class Node {
     let timer: NodeJS.Timeout;
     const attempt = (delay: number): void => {
       timer = setTimeout(attempt, delay, 2 * delay).unref();
-      this.send({method: 'GET', path, inDoubt: 0}, Infinity, this.settings.tokens()[0], response => {
+      this.send({method: 'GET', path, headers: AS_PROBE, inDoubt: 0}, Infinity, this.settings.tokens()[0], response => {
         if (!open) return;
         open = false;
         clearTimeout(timer);
@@ -192,7 +193,7 @@ export class Node {
     this.id = response.node;
     this.#distance = Math.min(this.#distance, now - began);
     if (++this.#probes <= DISTANCE_PROBES && this.settings.credentials?.lacksIdentity()) {
-      this.send({method: 'GET', path: '/v1/cluster', inDoubt: 0}, Infinity, this.settings.tokens()[0], () => {}); // whose answer names it
+      this.send({method: 'GET', path: '/v1/cluster', headers: AS_PROBE, inDoubt: 0}, Infinity, this.settings.tokens()[0], () => {}); // whose answer names it
     }
   }
 

@@ -26,6 +26,7 @@ _DISTANCE_PROBES = 4  # the first includes a handshake, so it says little about 
 _NEARBY = 0.005  # differences in distance well below this do not matter
 _MAX_HEDGE_DELAY = 0.5  # leaves time to get past two frozen nodes within the promised 2 s
 
+_AS_PROBE = "verdict-probe", "1"  # or a rate limit would hold it back, and the beats behind it
 UNNAMED = "its reply names no cluster; it must be a node, or a proxy that passes on Verdict-Cluster"
 
 
@@ -181,7 +182,7 @@ class Node:
             self.distance = min(self.distance, monotonic() - began)
             self._probes += 1
             if self._probes <= _DISTANCE_PROBES and (credentials := self._settings.credentials) and credentials.lacks_identity():
-                self.send(Request("GET", "/v1/cluster"), math.inf, credentials.tokens[0])  # whose answer names it
+                self.send(Request("GET", "/v1/cluster", [_AS_PROBE]), math.inf, credentials.tokens[0])  # whose answer names it
         except Exception as error:
             if isinstance(error, TimeoutError) and self.up:  # send() has found that the connection works
                 return
@@ -196,7 +197,7 @@ class Node:
         attempts: list[asyncio.Future[Response]] = []
         while True:
             delay = _PROBE_HEDGE_DELAY * 2 ** len(attempts)
-            attempts.append(self.send(Request("GET", path), math.inf, self._settings.tokens()[0]))
+            attempts.append(self.send(Request("GET", path, [_AS_PROBE]), math.inf, self._settings.tokens()[0]))
             ended, _ = await asyncio.wait(attempts, timeout=delay, return_when=asyncio.FIRST_COMPLETED)
             if ended:
                 return ended.pop().result()
