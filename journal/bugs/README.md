@@ -541,3 +541,6 @@ Found in release 0.2.0:
 - [A `403` for an absent file blocked a sound backup](a-403-for-an-absent-file.md)
 - [`--accept-damage` dropped a segment for one bit of its header](a-lost-header-cost-its-segment.md)
 - [Renewals waited behind a ping](renewals-waited-behind-a-ping.md)
+- [An interruption dropped Python's result](an-interruption-dropped-pythons-result.md)
+- [A fork held its parent's term](a-fork-held-its-parents-term.md)
+- [A coroutine passed for a lost result](a-coroutine-passed-for-a-lost-result.md)

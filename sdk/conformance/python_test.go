@@ -87,3 +87,52 @@ with verdict.Client() as client:
         assert client.election("shard").campaign("second", lease=10, timeout=30).number > 1
 `)
 }
+
+// The interruption comes before the client's thread has taken the result. Each program is then asked for a replay.
+func TestPythonRecordsAResultThoughItsCallerIsInterrupted(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	for interruption, afterwards := range map[string]string{"KeyboardInterrupt": "os._exit(0)", "TimeoutError": "client.close()"} {
+		c.runProgram(t, "python", `
+import os
+from verdict._worker import Worker
+wake = Worker._wake
+def interrupted(worker):
+    Worker._wake = wake
+    raise `+interruption+`
+def action(fence):
+    Worker._wake = interrupted
+    return "receipt"
+client = verdict.Client()
+try:
+    raise SystemExit(f"it gave {client.once('`+interruption+`', '', action, timeout=30)}")
+except `+interruption+`:
+    `+afterwards)
+		c.runProgram(t, "python", `assert verdict.Client().once('`+interruption+`', '', None, timeout=20).value == b"receipt"`)
+	}
+}
+
+func TestAForkHoldsNoneOfPythonsTerms(t *testing.T) {
+	startCluster(t, local.Config{Nodes: 3}).runProgram(t, "python", `
+import os
+with verdict.Client() as client:
+    term = client.election("shard").campaign("parent", lease=600)
+    if not os.fork():
+        with term:
+            held = term.held
+        os._exit(held)
+    assert os.wait()[1] == 0
+    assert term.held and client.election("shard").leader(timeout=30).held
+`)
+}
+
+func TestPythonsBlockingOnceRecordsNothingOfACoroutine(t *testing.T) {
+	startCluster(t, local.Config{Nodes: 3}).runProgram(t, "python", `
+async def pay(): return "receipt"
+with verdict.Client() as client:
+    try:
+        client.once("pay", "", lambda fence: pay(), timeout=30)
+    except verdict.Abandon as error:
+        assert "AsyncClient" in str(error)
+    assert client.once("pay", "", lambda fence: "paid", take_over=1, timeout=30).ran
+`)
+}

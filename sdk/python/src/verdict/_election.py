@@ -13,6 +13,7 @@ from ._client import DEFAULT_TIMEOUT, AsyncClient, _name
 from ._cluster import NOT_VERDICT, Cluster, Deposed, holding
 from ._node import named_request
 from ._terms import lease_time
+from ._threads import this_process
 from ._types import Invalid, Leader, Unavailable, VerdictError
 
 if TYPE_CHECKING:
@@ -46,7 +47,7 @@ class AsyncTerm:
 
     def __init__(self, cluster: Cluster, name: str, number: int, token: str, lease: float, sent: float) -> None:
         self.number, self._cluster, self._name, self._token = number, cluster, name, token
-        self._until, self._is_over = sent + _HELD_FOR * lease, False
+        self._until, self._is_over, self._process = sent + _HELD_FOR * lease, False, this_process()
         self._keeping = asyncio.create_task(self._keep(lease, sent))
         cluster.terms.add(self._keeping, lambda: self.held)
 
@@ -62,8 +63,11 @@ class AsyncTerm:
 
     @property
     def held(self) -> bool:
-        """Whether the term lasts. It ends a fifth of the lease before a rival may take over. This reads the clock, so it is right after a pause or a suspension too."""
-        if lease_time() >= self._until or self._keeping.done() or self._cluster.closed:
+        """Whether the term lasts. It ends a fifth of the lease before a rival may take over. This reads the clock, so it is right after a pause or a suspension too.
+
+        A fork holds none of its parent's terms, since it would never hear of their end.
+        """
+        if lease_time() >= self._until or self._keeping.done() or self._cluster.closed or self._process != this_process():
             self._is_over = True
         return not self._is_over
 
@@ -79,6 +83,8 @@ class AsyncTerm:
 
     async def resign(self, *, timeout: float = DEFAULT_TIMEOUT) -> None:
         """End the term, and let a rival win at once. So stop the leader's work first. If this raises, rivals wait for the lease."""
+        if self._process != this_process():  # the connections are the parent's too
+            raise Unavailable("the term belongs to the process that won it, not to this fork")
         self._abandon()
         await _ask(self._cluster, "DELETE", self._name, monotonic() + timeout, token=self._token)
 
