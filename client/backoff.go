@@ -74,6 +74,9 @@ func (c *lane) takeTurn() {
 	}
 	b := c.turns[0]
 	c.turns, c.turnGap = append(c.turns[1:], b), min(c.turnGap*3/2, longestTurnGap)
+	if c.kind == renewalLane { // a term has little time left once an outage is over
+		c.turnGap = min(c.turnGap, retryInterval)
+	}
 	c.planTurn(min(c.turnGap, longestTrialGap/time.Duration(len(c.turns)), max(longestTrialGap/time.Duration(len(b.calls)), retryInterval)))
 	b.makeTrial()
 }

@@ -120,7 +120,16 @@ func (e Election) hold(call stream.LeaderCall, number uint64, sent time.Time) *T
 	return t
 }
 
-// keep renews the term a fifth of the lease after each answered request was sent, and returns why it has stopped.
+// recoveryTime is allowed after an outage, for the nodes to link again and a renewal to reach them.
+const recoveryTime = 3 * time.Second
+
+// renewalGap is the time from one renewal to the next. A term ends after four fifths of its lease, and must outlast an outage of three.
+// So the gap and the recovery share a fifth. With a short lease the recovery gets less, or renewals would be without number.
+func renewalGap(lease time.Duration) time.Duration {
+	return max(lease/5-recoveryTime, lease/20, retryInterval)
+}
+
+// keep renews the term, and returns why it has stopped.
 func (t *Term) keep(sent time.Time) error {
 	defer t.client.followMap()()
 	defer t.client.watchOver(t)()
@@ -128,7 +137,7 @@ func (t *Term) keep(sent time.Time) error {
 	renewal.Op = stream.LeaderRenew
 	for {
 		select {
-		case <-time.After(sent.Add(renewal.Lease / 5).Sub(t.client.leaseTime())):
+		case <-time.After(sent.Add(renewalGap(renewal.Lease)).Sub(t.client.leaseTime())):
 		case <-t.client.open.Done():
 			return ErrClosed
 		case <-t.ctx.Done():

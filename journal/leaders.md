@@ -21,7 +21,7 @@ So the holder has been told before a rival wins, if clocks run at about the same
 | how a holder renews | verdict |
 |---|---|
 | a number in its client's one heartbeat, as runs of `once` do | Argued, and not built. One beat would serve 1,000 terms. But a beat cannot say "you are deposed", a new term would be silent until the next beat, and Python's child would keep a term whose holder cannot be told. |
-| **a request for each term** | Kept. It is one call for `curl`, and the same short loop in each client. 1,000 terms with a lease of 10 s make 500 requests a second, and write nothing. |
+| **a request for each term** | Kept. It is one call for `curl`, and the same short loop in each client. 1,000 terms with a lease of 10 s made 500 requests a second, [now 2,000](bugs/a-cut-of-half-a-lease-ended-terms.md), and write nothing. |
 
 A campaign never waits at a node, or its holder could not tell when its lease began. Clients wait by `GET`. They draw a token for each attempt, so a win whose answer was lost costs one lease.
 

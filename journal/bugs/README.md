@@ -544,3 +544,4 @@ Found in release 0.2.0:
 - [An interruption dropped Python's result](an-interruption-dropped-pythons-result.md)
 - [A fork held its parent's term](a-fork-held-its-parents-term.md)
 - [A coroutine passed for a lost result](a-coroutine-passed-for-a-lost-result.md)
+- [A cut of half a lease ended terms](a-cut-of-half-a-lease-ended-terms.md)

@@ -3,8 +3,11 @@ package conformance
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -146,6 +149,34 @@ func TestATermOutlastsAFrozenAndAKilledNode(t *testing.T) {
 			t.Errorf("%s has lost a term", holder.driver.name)
 		}
 	}
+}
+
+// The outage begins with a renewal. Ten terms use up a package's budget of retries.
+func TestTermsOutlastAnOutageOfThreeFifthsOfTheirLease(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	const lease, terms = 20 * time.Second, 10
+	forEach(t, packages, func(t *testing.T, name string) { // package client has this story for itself
+		f := c.startFront(t)
+		d := c.driver(t, name, f.environment...)
+		var holders []*call
+		for i := range terms {
+			holders = append(holders, d.election(fmt.Sprint(name, i), "campaign", "first", fmt.Sprint(lease.Milliseconds())))
+			holders[i].result().is(t, "running")
+		}
+		var refused atomic.Int64
+		backAt := sync.OnceValue(func() time.Time { return time.Now().Add(lease/5*3 + 200*time.Millisecond) })
+		f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+			return r.Method == http.MethodPut && time.Now().Before(backAt()) && refused.Add(1) > 0 && refuse(503, "unavailable")(node, w, r)
+		})
+		eventually(t, "the outage has begun", func() bool { return refused.Load() > 0 })
+		time.Sleep(time.Until(backAt()) + lease/5)
+		if slices.ContainsFunc(holders, func(holder *call) bool { return len(holder.results) > 0 }) {
+			t.Error("a term has ended")
+		}
+		if refused.Load() < 20*terms {
+			t.Errorf("only %d renewals were tried, so the end of an outage is noticed late", refused.Load())
+		}
+	})
 }
 
 // BenchmarkElectionCall times each call through each client, one at a time. A handover lasts from a resignation until a waiting rival has won.

@@ -34,6 +34,7 @@ export const LIST_PATH = '/v1/decisions';
 export const WATCH_PATH = '/v1/watch';
 export const ONCE_PATH = '/v1/once/';
 export const BEAT_PATH = '/v1/heartbeats/';
+export const LEADERS_PATH = '/v1/leaders/';
 export const NOT_VERDICT = "the reply is not Verdict's; check the endpoints and any proxy";
 const GONE = new Map(Object.entries({'sealed': SealedError, 'retired': RetiredError, 'not-head': NotHeadError, 'mismatch': MismatchError})
   .map(([kind, error]) => [`urn:verdict:problem:${kind}`, error]));
@@ -384,7 +385,8 @@ class Call {
     this.#refusal = error;
     node.refused();
     this.#due = now + pauseAfter(now - this.#began);
-    this.#free = Math.min(this.#free, now + 1000 * (1 + Math.random()));
+    const isRenewal = this.request.method === 'PUT' && this.request.path.startsWith(LEADERS_PATH); // which has little time left after an outage
+    this.#free = Math.min(this.#free, isRenewal && !this.#shed ? this.#due : now + 1000 * (1 + Math.random()));
   }
 
   #answered({node, sent}: Attempt, answer: Response | VerdictError | undefined): void {

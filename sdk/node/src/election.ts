@@ -2,7 +2,7 @@
 import {setTimeout as sleep} from 'node:timers/promises';
 
 import {type CallOptions, limitOf, namedRequest, nameOf} from './client.js';
-import {type Cluster, DeposedError, holding, type Limit, NOT_VERDICT} from './cluster.js';
+import {type Cluster, DeposedError, holding, LEADERS_PATH, type Limit, NOT_VERDICT} from './cluster.js';
 import {InvalidError, UnavailableError} from './errors.js';
 import {drawKeys} from './keys.js';
 import type {Request} from './node.js';
@@ -11,10 +11,16 @@ import {leaseTime} from './terms.js';
 
 const POLL = 2000;
 // These are shares of the lease, from when the last answered request was sent.
-const RENEW_AFTER = 0.2;
 const LATEST_WIN = 0.4;
 const LATEST_RENEWAL = 0.6;
 const HELD_FOR = 0.8;
+const RECOVERY = 3000;
+const LEAST_GAP = 200;
+
+/** The gap between renewals and the recovery after an outage share a fifth of the lease, so that a term outlasts an outage of three fifths. */
+function renewalGap(lease: number): number {
+  return Math.max(lease / 5 - RECOVERY, lease / 20, LEAST_GAP);
+}
 
 /** How an election stands. `term` is 0 before the first, and `held` is false once its holder has resigned or fallen silent. */
 export interface Leader {
@@ -27,7 +33,7 @@ async function ask(
   cluster: Cluster, method: Request['method'], name: string, query: Record<string, string | number>, limit: Limit,
 ): Promise<Leader & {token?: string}> {
   // Without a key HAProxy would give a renewal a connection of its own.
-  const request = namedRequest(method, '/v1/leaders/', name, query, method === 'PUT' ? {'idempotency-key': `${query.token}`} : {});
+  const request = namedRequest(method, LEADERS_PATH, name, query, method === 'PUT' ? {'idempotency-key': `${query.token}`} : {});
   const response = await cluster.ask({...request, body: method === 'GET' ? undefined : Buffer.alloc(0), wait: query.wait ? POLL : 0}, limit);
   try {
     const said = JSON.parse(holding(response, 'application/json').body.toString());
@@ -122,7 +128,7 @@ export class Term {
   async #keep(renew: (limit: Limit) => Promise<Leader>, lease: number, sent: number): Promise<void> {
     while (this.held) {
       this.#until = sent + HELD_FOR * lease;
-      await sleep(Math.max(sent + RENEW_AFTER * lease - leaseTime(), 0), undefined, {signal: this.signal});
+      await sleep(Math.max(sent + renewalGap(lease) - leaseTime(), 0), undefined, {signal: this.signal});
       sent = leaseTime();
       if (this.held) await renew({deadline: performance.now() + this.#until - sent, signal: this.signal});
     }

@@ -43,6 +43,7 @@ _LARGE_END_DELAY = 1.5  # added to a larger one's, since its hedge would share a
 LIST_PATH = "/v1/decisions"
 WATCH_PATH = "/v1/watch"
 ONCE_PATH = "/v1/once/"
+LEADERS_PATH = "/v1/leaders/"
 NOT_VERDICT = "the reply is not Verdict's; check the endpoints and any proxy"
 _GONE = {f"urn:verdict:problem:{kind}": error for kind, error in [("sealed", Sealed), ("retired", Retired), ("not-head", NotHead), ("mismatch", Mismatch)]}
 _ANSWERS = ("urn:verdict:problem:undecided", *_GONE)  # the problems that tell of the slot, and not of the request or the node
@@ -388,7 +389,9 @@ class _Call:
         now = monotonic()
         self._refusal = error
         node.refused()
-        self._due, self._free = now + pause_after(now - self._began), min(self._free, now + random.uniform(1, 2))
+        self._due = now + pause_after(now - self._began)
+        is_renewal = self._request.method == "PUT" and self._request.path.startswith(LEADERS_PATH)  # which has little time left after an outage
+        self._free = min(self._free, self._due if is_renewal and not self._shed else now + random.uniform(1, 2))
 
     def _answered(self, answer: Response | VerdictError | None, node: Node, sent: float) -> None:
         self._request.answered_by = node

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 from urllib.parse import urlencode
 
 from ._client import DEFAULT_TIMEOUT, AsyncClient, _name
-from ._cluster import NOT_VERDICT, Cluster, Deposed, holding
+from ._cluster import LEADERS_PATH, NOT_VERDICT, Cluster, Deposed, holding
 from ._node import named_request
 from ._terms import lease_time
 from ._threads import this_process
@@ -22,12 +22,18 @@ if TYPE_CHECKING:
 _POLL = 2
 _UNKNOWN = Leader(0, True, "")  # which no election has
 # These are shares of the lease, from when the last answered request was sent.
-_RENEW_AFTER, _LATEST_WIN, _LATEST_RENEWAL, _HELD_FOR = 0.2, 0.4, 0.6, 0.8
+_LATEST_WIN, _LATEST_RENEWAL, _HELD_FOR = 0.4, 0.6, 0.8
+_RECOVERY, _LEAST_GAP = 3.0, 0.2  # seconds
+
+
+def _renewal_gap(lease: float) -> float:
+    """The gap between renewals and the recovery after an outage share a fifth of the lease, so that a term outlasts an outage of three fifths."""
+    return max(lease / 5 - _RECOVERY, lease / 20, _LEAST_GAP)
 
 
 async def _ask(cluster: Cluster, method: str, name: str, deadline: float, **query: object) -> tuple[Leader, bool]:
     """Return how the election stands, and whether a campaign has won."""
-    request = named_request(method, "/v1/leaders/", name, urlencode(query))
+    request = named_request(method, LEADERS_PATH, name, urlencode(query))
     request.wait = _POLL if "wait" in query else 0
     if method == "PUT":  # without a key HAProxy gives it a connection of its own
         request.headers.append(("idempotency-key", str(query["token"])))
@@ -56,7 +62,7 @@ class AsyncTerm:
         with contextlib.suppress(VerdictError):
             while self.held:
                 self._until = sent + _HELD_FOR * lease
-                await asyncio.sleep(sent + _RENEW_AFTER * lease - lease_time())
+                await asyncio.sleep(sent + _renewal_gap(lease) - lease_time())
                 if self.held:
                     sent = lease_time()
                     await _ask(lane, "PUT", self._name, monotonic() + self._until - sent, token=self._token)

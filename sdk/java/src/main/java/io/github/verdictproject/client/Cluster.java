@@ -34,6 +34,7 @@ final class Cluster {
   static final String WATCH_PATH = "/v1/watch";
   static final String ONCE_PATH = "/v1/once/";
   static final String BEAT_PATH = "/v1/heartbeats/";
+  static final String LEADERS_PATH = "/v1/leaders/";
   private static final int MAX_SMALL_END = 4 << 10; // bytes
 
   // Times are in milliseconds.
@@ -528,7 +529,8 @@ final class Cluster {
       refusal = error;
       node.refused();
       due = now() + pauseAfter(now() - began);
-      free = Math.min(free, now() + 1000 * (1 + Math.random()));
+      boolean isRenewal = request.method().equals("PUT") && request.path().startsWith(LEADERS_PATH); // which has little time left after an outage
+      free = Math.min(free, isRenewal && !shed ? due : now() + 1000 * (1 + Math.random()));
     }
 
     private void answered(Attempt attempt, Response response, VerdictException gone) {

@@ -24,8 +24,9 @@ import java.util.stream.Stream;
  */
 public final class Election {
   private static final long POLL_MILLIS = 2000;
+  private static final double RECOVERY_MILLIS = 3000;
+  private static final double LEAST_GAP_MILLIS = 200;
   // These are shares of the lease, from when the last answered request was sent.
-  private static final double RENEW_AFTER = 0.2;
   private static final double LATEST_WIN = 0.4;
   private static final double LATEST_RENEWAL = 0.6;
   private static final double HELD_FOR = 0.8;
@@ -129,7 +130,7 @@ public final class Election {
 
   private Request request(String method, String query, long hold) {
     var headers = new HashMap<>(Map.of("Verdict-Slot", VerdictClient.nameHeader(name)));
-    return new Request(method, VerdictClient.path("/v1/leaders/", name) + query, headers, method.equals("GET") ? null : new byte[0], hold);
+    return new Request(method, VerdictClient.path(Cluster.LEADERS_PATH, name) + query, headers, method.equals("GET") ? null : new byte[0], hold);
   }
 
   private Answer ask(Request request, double deadline) {
@@ -163,11 +164,16 @@ public final class Election {
     private void extend(double sent) {
       if (held()) {
         until = sent + HELD_FOR * lease;
-        timer = lane.after(sent + RENEW_AFTER * lease - leaseTime(), this::renew);
+        timer = lane.after(sent + renewalGap() - leaseTime(), this::renew);
       }
       if (over.isDone()) {
         timer.cancel(false);
       }
+    }
+
+    /** The gap between renewals and the recovery after an outage share a fifth of the lease, so that a term outlasts an outage of three fifths. */
+    private double renewalGap() {
+      return Math.max(lease / 5 - RECOVERY_MILLIS, Math.max(lease / 20, LEAST_GAP_MILLIS));
     }
 
     private void renew() {

@@ -1,0 +1,42 @@
+package client
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// outlastsACut reports whether a term outlasts an outage that begins with a renewal. Once that is over, the nodes take a second to link again.
+func outlastsACut(t *testing.T, lease, outage time.Duration) (held bool) {
+	var backAt atomic.Pointer[time.Time]
+	withAnswers(t, func(r *http.Request) (int, string) {
+		if r.Method == http.MethodPut {
+			if backAt.CompareAndSwap(nil, new(time.Now().Add(outage+time.Second))); time.Now().Before(*backAt.Load()) {
+				return http.StatusServiceUnavailable, `{"type":"urn:verdict:problem:unavailable"}`
+			}
+		}
+		return http.StatusOK, `{"term":1,"held":true,"holder":"me","token":"t"}`
+	}, func(t *testing.T, c *Client) {
+		term, err := c.Election("shard").Campaign(t.Context(), "me", lease)
+		if err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * lease)
+		held = term.Held()
+	})
+	return held
+}
+
+func TestATermOutlastsACutOfThreeFifthsOfItsLease(t *testing.T) {
+	for _, lease := range []time.Duration{10 * time.Second, 12 * time.Second, time.Minute} {
+		for less := time.Duration(0); less < time.Second; less += 100 * time.Millisecond { // so that one ends just after a try
+			if outage := lease/5*3 - less; !outlastsACut(t, lease, outage) {
+				t.Errorf("an outage of %v has ended a term with a lease of %v", outage, lease)
+			}
+		}
+	}
+	if outlastsACut(t, 10*time.Second, 7*time.Second) {
+		t.Error("a term has lasted beyond four fifths of its lease")
+	}
+}
