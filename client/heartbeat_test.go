@@ -89,6 +89,14 @@ func TestAFirstRunTakesTwoRequestsAndADuplicateOrAReplayOne(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t, 3)
 	c, ctx, name := nodes.connect(t, nodes.endpoints()[:1], client.WithMaxConnections(0)), within(t, patience), freshSlot()
+	requests := func() int { // but for pings
+		n := 0
+		for _, route := range []string{"once/", "heartbeats/", "slots/", "cluster", "decisions"} {
+			n += nodes.nodes[0].count(" /v1/" + route)
+		}
+		return n
+	}
+	before := requests() // of the founding
 	expectRun(t, 1, true)(c.Once(ctx, name, request, func(ctx context.Context, fence int) ([]byte, error) {
 		_, err := c.Once(ctx, name, request, mustNotRun(t), client.NoWait())
 		if open, ok := errors.AsType[*client.InProgressError](err); !ok || open.Fence != 1 || open.Overdue || !errors.Is(err, client.ErrNoWait) {
@@ -100,7 +108,7 @@ func TestAFirstRunTakesTwoRequestsAndADuplicateOrAReplayOne(t *testing.T) {
 		return numbered(ctx, fence)
 	}, client.TakeOverAfter(time.Hour)))
 	expectRun(t, 1, false)(c.Once(ctx, name, nil, mustNotRun(t), client.AnyRequest()))
-	if sent := nodes.nodes[0].count(" /v1/once/") + nodes.nodes[0].count(" /v1/heartbeats/"); sent != 5 {
+	if sent := requests() - before; sent != 5 {
 		t.Errorf("that took %d requests, want 5", sent)
 	}
 }

@@ -8,6 +8,6 @@
 
 **Fix.** The one function that sends a request drops the URL from its error. Keys stay in the errors' fields, and out of their texts. The commands still print the key to retry with, on purpose.
 
-**Test.** `TestNoErrorHoldsATokenOrAKey`, and `TestNoErrorHoldsATermsToken` in the conformance suite.
+**Test.** `TestNoErrorHoldsATokenOrAKey`, and in the conformance suite `TestNoErrorHoldsATermsToken` and `TestWhatAPackagePrintsOfAnErrorOrAProposalHoldsNoKey`.
 
 **Cost.** None.

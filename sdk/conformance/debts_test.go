@@ -1,7 +1,11 @@
 package conformance
 
 import (
+	"os"
+	"os/exec"
+	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,6 +46,29 @@ func TestNoErrorHoldsATermsToken(t *testing.T) {
 			t.Errorf("the error is: %s", said)
 		}
 	})
+}
+
+func TestWhatAPackagePrintsOfAnErrorOrAProposalHoldsNoKey(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	c.runProgram(t, "python", `
+error = verdict.OutcomeUnknown("slot", "SECRET", "no reply")
+assert error.key == "SECRET" and "SECRET" not in f"{error} {error!r}"
+`)
+	c.runProgram(t, "node", `
+import assert from 'node:assert';
+import {inspect} from 'node:util';
+const error = new verdict.OutcomeUnknownError('slot', 'SECRET', new Error('no reply'));
+assert.equal(error.key, 'SECRET');
+assert.doesNotMatch(inspect(error) + JSON.stringify(error), /SECRET/);
+`)
+	source := filepath.Join(t.TempDir(), "Print.java")
+	must(t, os.WriteFile(source, []byte(`class Print { public static void main(String[] args) {
+  System.out.print(new io.github.verdictproject.client.Proposal("slot", new byte[0], "SECRET"));
+}}`), 0o600))
+	said, err := exec.Command("java", "-cp", filepath.Join(installed(t), "java/verdict-client.jar"), source).CombinedOutput()
+	if err != nil || strings.Contains(string(said), "SECRET") {
+		t.Errorf("java: %v: %s", err, said)
+	}
 }
 
 func TestNodeRecordsAResultThoughItsEventLoopIsBlocked(t *testing.T) {
