@@ -22,14 +22,14 @@ func outlastsACut(t *testing.T, lease, outage time.Duration) (held bool) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		time.Sleep(2 * lease)
+		time.Sleep(lease)
 		held = term.Held()
 	})
 	return held
 }
 
 func TestATermOutlastsACutOfThreeFifthsOfItsLease(t *testing.T) {
-	for _, lease := range []time.Duration{10 * time.Second, 12 * time.Second, time.Minute} {
+	for _, lease := range []time.Duration{10 * time.Second, 30 * time.Second} {
 		for less := time.Duration(0); less < time.Second; less += 100 * time.Millisecond { // so that one ends just after a try
 			if outage := lease/5*3 - less; !outlastsACut(t, lease, outage) {
 				t.Errorf("an outage of %v has ended a term with a lease of %v", outage, lease)

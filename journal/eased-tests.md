@@ -600,3 +600,19 @@ A second reader found the first test as strict. The search also excuses that cla
 
 `TestACallOfOnceHasOneDeadlineForAllItsSteps` at first demanded `503`, and one run in five got `429`, since links that all stall pass for an overload. The promise is a refusal, so it now takes either,
 and repeats its last look. Without the deadline it still fails, on a late `204`. This has had no second reader.
+The search of claims lets the first claim end its own attempt once a rival has won one of its names, or a name is closed. Every scenario is still searched without shared fates. A copy of the results of each round is new in the model, since the code now changes them. This has had no second reader.
+
+A second reader, who wrote none of this, found each of these tests as strict as before, with one exception. The count of a first run's requests would have missed a read of a slot, of the map or of a listing, and now counts those again.
+That reader also checked the conformance suite's changes under [Withdrawals](#withdrawals-and-the-time-that-a-claim-states), and ran the new tests of secrets in errors, debts, suspension and the credential files' lock against the code before their fixes. Each failed.
+Nothing tested that the packages keep a key out of what they print, which `TestWhatAPackagePrintsOfAnErrorOrAProposalHoldsNoKey` now does.
+
+## Terms under a rate limit
+
+`TestATermAndARunOutlastTheirClientsAppendsUnderARateLimit` failed twice on three crowded cores: once Go lost its term, and once Node's run was taken over. Its author then made it run alone, and changed no limit or load.
+
+A second reader ran five copies at once on three cores, with Node's event loop and Go's renewals timed. Of seven runs, Node failed five, each Python client four, and Java none.
+Node's process then had about 5% of a core: single turns of its loop took 2 to 4 s, with 0.1 to 0.3 s of processor time, and no schedule keeps a lease of 5 s through that. Python was not timed.
+Go never failed, and none of its renewals took 0.4 s. Its one failure left no log, so that cause is not proved.
+A node's pacing cannot be the cause, since each client here has an identity of its own, and so a backlog of one request for each connection. So the test still runs alone.
+
+With a shared identity the pacing did [hold renewals back](bugs/renewals-waited-behind-a-ping.md). That has a test of its own, which runs beside the others.

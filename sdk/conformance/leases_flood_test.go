@@ -28,7 +28,7 @@ func (c *cluster) flood(t *testing.T, credential string) (stop func()) {
 		for range inFlight / 100 {
 			conn, err := transport.NewClientConn(ctx, "https", node)
 			must(t, err)
-			context.AfterFunc(ctx, func() { conn.Close() })
+			context.AfterFunc(ctx, func() { _ = conn.Close() })
 			read, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+node+"/v1/chains/flood", nil)
 			must(t, err)
 			read.Header.Set("X-Forwarded-For", "192.0.2.1")
