@@ -9,6 +9,7 @@ as did a package whose terms had used up its budget of retries.
 
 **Fix.** The gap between renewals is a fifth of the lease less 3 s, but at least a twentieth, and at least 200 ms. That leaves 1.5 s for the recovery with the default lease, and 3 s from 20 s on.
 A refused renewal is tried again within a quarter of a second, in all four clients.
+With five nodes, four cuts of 53% of 5 s and four of 57% of 10 s then ended no term. On overloaded cores one of 58% of 5 s ended all ten, and a freeze of 53% ended two.
 
 **What remains.** No schedule helps a lease whose fifth is shorter than the recovery. The nodes would have to dial each other more often during a cut, which was not tried.
 
