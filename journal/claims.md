@@ -54,14 +54,22 @@ The records have the old forms. But a node of 0.4.0 would refuse the retry of a 
 The cost is that a fate is retired only with the common prefix. If there is none, one slot of about 110 bytes stays for each attempt. It has no owner and no name.
 A fate under one fixed name would be simpler, but would stay for every claim, and exports and digests of a prefix would lack it.
 
+### Holders that a seal voids
+
+A seal can still come between a name's intent and its holder, and the claim then wins without that slot. With 32 callers, the listing of a sealed prefix lacked 7 and 2 holders in two runs of 0.4.0.
+
+Such a holder follows from the last intent and its fate, and that is final once somebody has made an open fate yield. So the seal's count, listings and exports all do that, and add the holder. In the same trial none was missing, and `list --digest` agreed with the seal.
+A replica that counts a page says if some name there has an intent and no holder, and only such a page is listed. So a seal of plain slots costs what it did. The free names of losers that got as far as an intent make it slower.
+A seal of 0.4.0 has counted no such holder, and its digest must still match. So a win now records how many names it has, and only such wins are added. The scenarios are `listing` and `listing-one`.
+
+The other way is to close, settle and then seal, so that the holders are really stored. It would cure the feed too, but changes the markers, on which promise 1 rests, so it was not built in the time at hand.
+Closing would be a new stage before *closed* that refuses only the slots of intents. Once a majority of each group has it and has finished its votes for those, the order lists the span, makes open fates yield, and writes the holders of those that have won. Only then does it seal.
+
 ### What remains
 
+- **The feed** has only stored slots, so it lacks a holder that a seal has voided. A backup has the intent and the fate, from which the holder follows again.
 - Attempts of 0.4.0 keep their fates under the last name, so the releases, the proofs and their limits remain for those.
-- **A claim in flight can win a name whose holder a seal then voids,** so the listing has only the intent. A listing cannot add the holder, since `list --digest` must agree with the seal.
-  The cure is to close, settle and then seal. Closing can be a new stage of marker, before *sealed*, that refuses only the slots of intents, and is copied like the others. Once a majority of each group has it,
-  the order lists the span, as it does for the gaps of `once`. For each name with an intent and no holder it makes an open fate yield, or writes the holder of one that has won. Only then does it seal.
-  No intent can be decided after the closing, so the listing is complete, and every fate that matters is final. An intent with a minority's vote must be settled by that listing, as a seal's own pass does.
-  A rule of retention needs none of this, since it only retires. The stage needs format 6, and the search of markers.
+- A restore can bring back [a part of a claim](backup-by-tables.md#open-a-claim-of-which-a-restore-has-a-part).
 
 ## The first design
 

@@ -3,9 +3,12 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/claim"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node/chains"
 	"github.com/verdict-project/verdict/internal/node/usher"
 )
@@ -15,6 +18,29 @@ import (
 func (n *Node) ClaimSlots(ctx context.Context, rest func()) claim.Slots {
 	deadline, _ := ctx.Deadline()
 	return claimSlots{chainSlots{n, ctx}, deadline, time.Until(deadline), rest, n.usher.Visit(ctx, rest)}
+}
+
+// WithHolders adds [claim.MissingHolders] to a page of a group's decisions, which follows the slot after.
+func (n *Node) WithHolders(ctx context.Context, after string, page []replica.Entry, withoutProofs bool) ([]replica.Entry, error) {
+	slots := make([]string, len(page))
+	for i, e := range page {
+		slots[i] = e.Slot
+	}
+	missing, err := claim.MissingHolders(n.ClaimSlots(ctx, func() {}), after, slots, withoutProofs)
+	if err != nil {
+		return nil, fmt.Errorf("the holders of claimed names cannot be read: %w", err)
+	} else if len(missing) == 0 {
+		return page, nil
+	}
+	whole := make([]replica.Entry, 0, len(page)+len(missing))
+	for _, e := range page {
+		if op, lacks := missing[e.Slot]; lacks {
+			holder := paxos.Proposal{Key: chainKey, Value: op.Value, At: e.Record.Proposal.At}
+			whole = append(whole, replica.Entry{Slot: op.Slot, Record: paxos.Record{Decided: true, Proposal: holder}})
+		}
+		whole = append(whole, e)
+	}
+	return whole, nil
 }
 
 type claimSlots struct {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node/retention"
 )
 
@@ -15,6 +16,9 @@ func (n *Node) newBooks() *retention.Coordinator {
 		List: func(ctx context.Context, group uint32, prefix, after string) (retention.Listing, error) {
 			listing, err := n.records.list(ctx, Range{Group: group, Prefix: prefix, After: after}, func(string) bool { return true })
 			return retention.Listing(listing), err
+		},
+		WithHolders: func(ctx context.Context, after string, page []replica.Entry) ([]replica.Entry, error) {
+			return n.WithHolders(ctx, after, page, false)
 		},
 		AwaitsUpgrade: n.members.AwaitsUpgrade,
 		Holders:       func(group uint32) []uint32 { return n.records.byNearness(n.records.holders(group)) },

@@ -10,7 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/known"
 )
 
-// In these tests an import stands for a claim of release 0.4.0 that has come only so far.
+// In these tests an import stands for a claim that has come only so far. One with fateUnderZ is of release 0.4.0.
 
 func TestKnownIssueADeadClaimWhoseLastNameIsRetiredBlocksItsOtherNames(t *testing.T) {
 	a, _, _ := startCluster(t)
@@ -68,6 +68,23 @@ func TestKnownIssueAListingLacksAHolderThatASealOvertook(t *testing.T) {
 	var broken error
 	if !listing.says(`day/1\u001fc"`) {
 		broken = errors.New("the listing of a sealed prefix has only the intent of a name that is held")
+	}
+	known.Issue(t, broken)
+}
+
+func TestKnownIssueTheFeedLacksAHolderThatASealOvertook(t *testing.T) {
+	a, _, _ := startCluster(t)
+	a.importSlots("day/1\x1fc00000000", sharedFate("0")+"A", sharedFate("0"), sharedWin(""))
+	a.finishOrder("seal", "day/")
+	a.get("/v1/decisions?prefix=day/").has(`day/1\u001fc"`)
+	var feed answer
+	eventually(t, "the feed has the intent", func() bool {
+		feed = a.get("/v1/watch?prefix=day/&wait=1s")
+		return feed.says(`day/1\u001fc00000000"`)
+	})
+	var broken error
+	if !feed.says(`day/1\u001fc"`) {
+		broken = errors.New("the feed of a sealed prefix has only the intent of a name that is held")
 	}
 	known.Issue(t, broken)
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 func (m *member) postClaim(target, body string, headers ...string) answer {
@@ -188,7 +189,7 @@ func TestASealOfEverythingKeepsAHolderThatWasToldAndCutsShortOneThatWasNot(t *te
 	a, b, _ := startCluster(t)
 	other := "z\x1fc" + strings.Repeat("1", 32) + "00000000"
 	a.importSlots("day/1\x1fc00000000", fateUnderZ+"A", fateUnderZ, winOf("A"), "day/2\x1fc00000000", other+"B", other, winOf("B"))
-	a.finishOrder("seal", "day/")
+	a.finishOrder("seal", "day/1")
 	a.finishOrder("seal", "verdict-")
 	a.get("/v1/claims/day/1").has(`"owner":"A"`)
 	eventually(t, "all is sealed", func() bool { return a.order("/v1/books/seal?all=true", "").says(`"receipt"`) })
@@ -221,14 +222,57 @@ func TestAnExportOfBothNamesHasTheHolderThatASealOvertook(t *testing.T) {
 	}
 }
 
+// sharedFate is the slot of a fate whose id repeats a digit, and sharedWin is as winOf for a claim of two names that shares its fates.
+func sharedFate(digit string) string {
+	return "\U0010FFFFverdict-claims" + strings.Repeat(digit, 4) + "\x1fc" + strings.Repeat(digit, 32) + "00000000"
+}
+
+func sharedWin(owner string) string { return strings.TrimSuffix(winOf(owner), "\x00") + "\x02" }
+
+// The import stands for claims in flight: one has won, one is open, and one is damaged.
+func TestASealsCountAndListingHaveTheHolderThatItOvertook(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	a.importSlots("day/1\x1fc00000000", sharedFate("0")+"A", sharedFate("0"), sharedWin(""), "day/2\x1fc00000000", sharedFate("1")+"B", "day/3\x1fc00000000", "damaged")
+	a.finishOrder("seal", "day/")
+	if late := a.importAnswer(sharedFate("1"), sharedWin("")); late.says(`"conflicts":[]`) {
+		t.Error("the seal has left an attempt open")
+	}
+	var want, listed stream.Tally
+	want.Add("day/1\x1fc", sharedWin("A"))
+	want.Add("day/1\x1fc00000000", sharedFate("0")+"A")
+	want.Add("day/2\x1fc00000000", sharedFate("1")+"B")
+	want.Add("day/3\x1fc00000000", "damaged")
+	for cursor, more := "", true; more; more = cursor != "" {
+		var page stream.ListPage
+		if err := json.Unmarshal([]byte(b.get("/v1/decisions?prefix=day/&limit=1&cursor="+cursor).body), &page); err != nil {
+			t.Fatal(err)
+		}
+		for _, d := range page.Decisions {
+			listed.Add(d.Slot, string(d.Value))
+		}
+		cursor = page.Next
+	}
+	if listed != want {
+		t.Errorf("the listing has %v, want %v", listed, want)
+	}
+	counted, _ := json.Marshal(want)
+	a.order("/v1/books/seal?prefix=day/", "").has(string(counted))
+}
+
 func (m *member) importSlots(slotsAndValues ...string) {
+	m.t.Helper()
+	m.importAnswer(slotsAndValues...).has(`"conflicts":[]`)
+}
+
+func (m *member) importAnswer(slotsAndValues ...string) answer {
 	m.t.Helper()
 	var lines []map[string]string
 	for pair := range slices.Chunk(slotsAndValues, 2) {
 		lines = append(lines, map[string]string{"slot": pair[0], "value": pair[1], "key": "chain"})
 	}
 	body, _ := json.Marshal(lines)
-	m.askInHTTP1("POST", "/v1/import", string(body)).has(`"conflicts":[]`)
+	return m.askInHTTP1("POST", "/v1/import", string(body))
 }
 
 func (m *member) finishOrder(what, prefix string) {

@@ -66,7 +66,11 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 	groups, ahead := admin.Lookahead[node.Listing]{Groups: len(layout.Groups)}, 0
 	var room atomic.Uint32 // left in the page, or zero if any number of records may be too old for it
 	groups.Fetch = func(ctx context.Context, group uint32, after string) (node.Listing, error) {
-		return a.node.Records().List(ctx, node.Range{Group: group, Prefix: q.Prefix, After: after, Limit: room.Load()})
+		found, err := a.node.Records().List(ctx, node.Range{Group: group, Prefix: q.Prefix, After: after, Limit: room.Load()})
+		if err == nil {
+			found.Decisions, err = a.node.WithHolders(ctx, after, found.Decisions, false)
+		}
+		return found, err
 	}
 	page.Decisions = []stream.Listed{}
 	var retired *seal.Markers

@@ -201,6 +201,9 @@ func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
 	if err == nil {
 		found.Decisions, err = a.node.Records().WithDoubts(r.Context(), found.Decisions)
 	}
+	if err == nil {
+		found.Decisions, err = a.node.WithHolders(r.Context(), query.Get("after"), found.Decisions, prefix != "")
+	}
 	if err != nil {
 		problem.Unavailable.Because("%v", err).ServeHTTP(w, r)
 		return
@@ -222,10 +225,6 @@ func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
 		} else {
 			page.Decisions = append(page.Decisions, admin.Decision{Slot: entry.Slot, Proposal: entry.Record.Proposal})
 		}
-	}
-	if page.Decisions, err = a.withMissingHolders(r.Context(), prefix, query.Get("after"), page.Decisions); err != nil {
-		problem.Unavailable.Because("%v", err).ServeHTTP(w, r)
-		return
 	}
 	writeJSON(w, page.ForJSON())
 }

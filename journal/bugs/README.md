@@ -522,6 +522,7 @@ Found in release 0.2.0:
 - [A runner left its claim in doubt after a short outage](a-runner-left-its-claim-in-doubt.md)
 - [Nodes on steadily slow links were never suspected](steadily-slow-links-were-never-suspected.md)
 - [The middleware lost the end of a response](middleware-lost-the-end-of-a-response.md)
+- [A seal's listing lacked holders](a-seals-listing-lacked-holders.md)
 - [Rival claims had no winner](rival-claims-had-no-winner.md)
 - [A race left names that no claim could take](a-race-left-names-that-no-claim-could-take.md)
 - [A claim's fate was under its last name](a-claims-fate-was-under-its-last-name.md)

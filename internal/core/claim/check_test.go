@@ -163,6 +163,19 @@ var onlyShared = []scenario{{
 	budgets: map[string]int{"seal": 2},
 	goals:   []string{"A won", "A lost", "A sealed", "B won", "B lost", "B sealed"},
 }, {
+	name:    "listing",
+	nodes:   [][]task{{"A:xy"}, {"!x", "!x"}},
+	closes:  "x",
+	retires: "y",
+	budgets: map[string]int{"death": 1, "seal": 1, "retire": 1},
+	goals:   []string{"A won", "A sealed", "!x won", "!x sealed"},
+}, {
+	name:    "listing-one",
+	nodes:   [][]task{{"A:x"}, {"B:x"}, {"!x"}},
+	closes:  "x",
+	budgets: map[string]int{"seal": 1},
+	goals:   []string{"A won", "B won", "!x won", "!x sealed"},
+}, {
 	name:   "queue",
 	nodes:  [][]task{{"A:xy"}, {"B:y"}},
 	queues: true,
@@ -304,6 +317,8 @@ var plantedBugs = []struct{ name, file, right, wrong, scenario, words string }{
 	{"a stored refusal hides the holder", "claim.go", "now.Claim == k.win.Claim:", "now.Claim == k.win.Claim || why == Retired:", "retire-rival-unshared", "lost a holder"},
 	{"a former winner is told that it holds none", "claim.go", "k.all.heldBy(k.win.Claim) >= 0 || now.Claim == k.win.Claim:", "false:", "import", "holds none|loses to no rival"},
 	{"a claim concedes to a rival that has not won", "claim.go", "fate.Outcome == Won && fate.Claim != k.win.Claim", "fate.Claim != k.win.Claim", "queue", "retired for no reason"},
+	{"a listing lacks an overtaken holder", "claim.go", "k.win.Name = len(c.Names)", "k.win.Name = 0", "listing-one", "who has not won it|held twice"},
+	{"a listing leaves an attempt open", "names.go", "mine != \"\" || ns[0].sealed", "mine != \"\"", "listing", "won after it was called sealed|who has not won it|sealed before"},
 	{"a fate is not shared", "claim.go", "c.Shares && len(c.Names) > 1", "false", "retire-late", "shows the name"},
 	{"a shared fate needs a proof", "sealed.go", " && !isShared(n.proof)", "", "seal-all", "cut short for no reason"},
 	{"a seal of the last name ends a claim that has won", "claim.go", "last.Claim == k.win.Claim {", "false {", "upgrade-seal", "retired for no reason"},

@@ -5,6 +5,7 @@
 //   - names.go: going along the intents of some names
 //   - row.go: finding the last of many intents or attempts
 //   - sealed.go: keeping a win that a seal has overtaken
+//   - listing.go: showing such a win in listings
 //
 // An intent points to the fate of an attempt. An attempt wins only if it has an intent on every name, and an intent is proposed
 // only after all earlier ones of its name have failed. So no two claims win one name. An attempt that is in the way is made to yield,
@@ -99,6 +100,9 @@ func (c Claim) Settle(s Slots) (Answer, error) {
 	id, last := c.id(c.Names), c.Names[len(c.Names)-1]
 	k := call{Claim: c, slots: s, all: namesOf(c.Names...), ending: &attempts{name: last, id: id},
 		win: record{Outcome: Won, Claim: id, Owner: c.Owner, Identity: c.Identity}}
+	if c.Shares {
+		k.win.Name = len(c.Names)
+	}
 	if k.fate = k.ending; c.Shares && len(c.Names) > 1 {
 		k.fate = &attempts{name: sharedName(c.Names[0], last, id), id: id}
 	}

@@ -35,7 +35,7 @@ var yield = record{Outcome: yielded}.encode()
 type record struct {
 	Outcome                Outcome
 	Claim, Owner, Identity string // of a win; Claim is its id
-	Name                   int    // of a refusal: which of the sorted names has caused it
+	Name                   int    // of a refusal: which of the sorted names has caused it; of a win: how many there are, or 0 unless Claim.Shares
 }
 
 func (r record) encode() string {
@@ -111,8 +111,8 @@ const lastCharacter = "\U0010FFFF"
 
 func proofSlot(fate string) string { return holderSlot(proofName) + fate[len(fate)-fateDigits:] }
 
-// fateDigits is the length of the id and the attempt that end the name of a fate's slot.
-const fateDigits = 2*chain.KeyBytes + 8
+// indexDigits end the name of an intent's slot, and fateDigits, which are an id and an attempt, that of a fate's.
+const indexDigits, fateDigits = 8, 2*chain.KeyBytes + 8
 
 // splitIntent returns the two parts of an intent: the slot of an attempt's fate, and the owner of its claim.
 func splitIntent(intent string) (fate, owner string) {

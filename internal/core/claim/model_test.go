@@ -20,11 +20,11 @@ import (
 //
 // The package's calls block. So at each step the model runs a node's call again from its start, with the results so far.
 
-// A task is a claim such as "A:xy", whose owner and key are A and whose names are x and y, or the question "?x".
+// A task is a claim such as "A:xy", whose owner and key are A and whose names are x and y, the question "?x", or the listing "!x".
 // "A;xy" is the same claim, at a node that does not share its fates.
 type task string
 
-func (t task) isClaim() bool { return t[0] != '?' }
+func (t task) isClaim() bool { return t[0] != '?' && t[0] != '!' }
 func (t task) names() string { return strings.TrimLeft(string(t[1:]), ":;") }
 func (t task) claim() Claim {
 	return Claim{Key: string(t[:1]), Owner: string(t[:1]), Names: strings.Split(t.names(), ""), Shares: t[1] == ':', SHA256: sha256.Sum256}
@@ -220,7 +220,7 @@ func (w *world) Actions() (actions []check.Action) {
 		}
 	}
 	for i, n := range w.nodes {
-		if n.ops == nil && w.taskOf(i) != "" {
+		if t := w.taskOf(i); n.ops == nil && t != "" && (t[0] != '!' || t.names() == w.sealed) {
 			offer("", "call", i, 0)
 		} else if n.ops != nil && i == 0 { // the scenarios give each part to the first node in turn
 			offer("crash", "crash", i, 0)
@@ -356,6 +356,8 @@ func (w *world) run(env *check.Env, i int) {
 	var err error
 	if t.isClaim() {
 		a, err = t.claim().Settle(slots)
+	} else if t[0] == '!' {
+		a, err = listed(slots, t.names())
 	} else {
 		a, err = Holder(slots, t.names())
 	}
@@ -393,6 +395,24 @@ func (w *world) run(env *check.Env, i int) {
 	// A holder that anybody was told is in every later answer about its name, until that name is retired.
 	require(a.Name == "" || a.Owner != "" || a.Name == w.retired || !strings.Contains(n.told, a.Name) || t.isClaim() && w.lost > 0, "%s has lost a holder that was told", a.Name)
 	*n = node{task: n.task + 1}
+}
+
+// listed returns what a listing shows of a sealed name.
+func listed(s Slots, name string) (Answer, error) {
+	found, err := s.Do(chain.Op{Slot: holderSlot(name)}, chain.Op{Slot: intentSlot(name, 0)})
+	if err != nil {
+		return Answer{}, err
+	}
+	if first := intentSlot(name, 0); found[0].State != chain.Decided && found[1].State == chain.Decided {
+		missing, err := MissingHolders(s, "", []string{first}, false)
+		if err != nil {
+			return Answer{}, err
+		} else if holder, added := missing[first]; added {
+			found[0] = chain.Slot{State: chain.Decided, Value: holder.Value}
+		}
+	}
+	stands, err := recordIn(found[0])
+	return Answer{stands.Outcome, name, stands.Owner}, err
 }
 
 // The promises, which are judged by what the slots really hold, and by all earlier answers.

@@ -74,32 +74,3 @@ func withProofs(s Slots, slots []string, found []chain.Slot) ([]chain.Slot, erro
 	}
 	return found, err
 }
-
-// MissingHolders returns the holders that a page of an export must add: those of sealed names whose wins need a proof, since
-// the prefix has none. The page has its slots in order, and follows the slot after. Each holder's key is the slot before which it belongs.
-func MissingHolders(s Slots, prefix, after string, page []string) (map[string]chain.Op, error) {
-	var all names
-	first := map[*name]string{}
-	for _, slot := range page {
-		text, _ := chain.NameOf(slot)
-		if holder := holderSlot(text); prefix != "" && after < holder && len(slot) == len(intentSlot(text, 0)) && strings.HasPrefix(slot, holder) {
-			all = append(all, &name{name: text})
-			first[all[len(all)-1]] = slot
-		}
-		after = slot
-	}
-	missing := map[string]chain.Op{}
-	for some := range slices.Chunk(all, MaxNames) {
-		if _, err := some.readHolders(s); err != nil {
-			return nil, err
-		} else if err := some.open(true).look(s); err != nil {
-			return nil, err
-		}
-		for _, n := range some {
-			if n.needsProof() || n.sealed && n.proof != "" && !strings.HasPrefix(n.proof, prefix) {
-				missing[first[n]] = chain.Op{Slot: holderSlot(n.name), Value: n.stands.encode()}
-			}
-		}
-	}
-	return missing, nil
-}

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	claims "github.com/verdict-project/verdict/internal/core/claim"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
@@ -109,7 +110,8 @@ func (k *Coordinator) estimateIn(ctx context.Context, q estimateQuestion) (large
 
 // A seal's tally must be that of a listing, which would send a day's records over the network three times. So a
 // majority of each group first counts a page of its own records. If the pages are equal, and no replica holds a mere
-// vote, a listing from that majority would give just those decisions. Otherwise the page is listed.
+// vote, a listing from that majority would give just those decisions. Otherwise the page is listed. So is one with a name
+// that was claimed and shows no holder, which settles that claim.
 
 const (
 	topicTally = "tally"
@@ -145,14 +147,14 @@ type tallyPage struct {
 
 type tallyAnswer struct {
 	Page        tallyPage
-	Attestation []byte // nil if the page has a vote or a conflict
+	Attestation []byte // nil if the page must be listed
 }
 
 func (k *Coordinator) answerTally(q tallyQuestion) (a tallyAnswer, _ error) {
-	records, size, plain := 0, 0, true
+	records, size, plain, before := 0, 0, true, q.After
 	attestation, err := k.replicas.Scan(q.Group, q.Prefix, q.After, func(e replica.Entry) bool {
 		if plain = !e.Record.Conflicted() && (e.Record.Decided || !e.Record.HasVote()); e.Record.Decided {
-			if q.counts(e.Slot) {
+			if plain, before = plain && !claims.LacksHolder(before, e.Slot), e.Slot; q.counts(e.Slot) {
 				a.Page.Tally.Add(e.Slot, e.Record.Proposal.Value)
 			}
 			if records, size = records+1, size+len(e.Record.Proposal.Value); q.full(records, size) {
@@ -281,6 +283,9 @@ func (k *Coordinator) listedPage(ctx context.Context, q tallyQuestion) (tallyPag
 	page := tallyPage{Next: q.After}
 	for records, size := 0, 0; page.Next != "" && !q.full(records, size); {
 		listing, err := k.slots.List(ctx, q.Group, q.Prefix, page.Next)
+		if err == nil {
+			listing.Decisions, err = k.slots.WithHolders(ctx, page.Next, listing.Decisions)
+		}
 		if err != nil {
 			return page, err
 		}
