@@ -42,7 +42,7 @@ A claim takes at most 8 rounds after seven dead rivals, and 10 after 500, where 
 
 Two names can be retired at any two moments, so whatever decides for both must outlast each. The fate is therefore under the prefix that the names share, then U+10FFFF, `verdict-claims` and four digits of the id.
 
-- **A span that holds this name holds all the claim's names.** A prefix must be part of the common one. A bound must lie after them all. A date is read alike, since the common part ends at a delimiter.
+- **A span that holds this name holds all the claim's names.** A prefix must be part of the common one. A bound must lie after them all. A date is read alike, since the common part is shortened if it ends in one. (At first it ended at a delimiter, which kept the fates of serial numbers from `retire --before`.)
   The only exceptions spell the reserved suffix, and are refused. So no intent outlives its fate, and nothing needs a release or a proof.
 - **A seal decides the fate one way for all names.** If it has won, every name has an intent that points to it. If it is void, none is held. The claim then waits for the seal to reach its last name, so that every copy gives the same reason.
 - **A refusal stays under the last name.** Its cause is another's holder, or a seal after which all open intents were made to yield. So no attempt can win beside it, and it need not share the fate's slot.
@@ -51,7 +51,7 @@ Two names can be retired at any two moments, so whatever decides for both must o
 
 The records have the old forms. But a node of 0.4.0 would refuse the retry of a shared win whose last name is sealed, so fates are shared only once the map has format 6.
 
-The cost is that a fate is retired only with the common prefix. If there is none, one slot of about 110 bytes stays for each attempt. It has no owner and no name.
+The cost is that a fate is retired only with the common prefix. If there is none, or a rule goes by ULIDs that differ, one slot of about 110 bytes stays for each attempt. It has no owner and no name.
 A fate under one fixed name would be simpler, but would stay for every claim, and exports and digests of a prefix would lack it.
 
 ### Holders that a seal voids

@@ -616,5 +616,6 @@ Go never failed, and none of its renewals took 0.4 s. Its one failure left no lo
 A node's pacing cannot be the cause, since each client here has an identity of its own, and so a backlog of one request for each connection. So the test still runs alone.
 
 With a shared identity the pacing did [hold renewals back](bugs/renewals-waited-behind-a-ping.md). That has a test of its own, which runs beside the others.
+`TestClaimsSurviveABackupAndAnExportWithGaps` finds a claim's lines by their first letter. Its names were `a1` and `a2`, whose [fate](claims.md#shared-fates) was for a while under no letter. They are now `a/1` and `a/2`, so the same lines are left out, and the same answers required.
 `TestASealOfEverythingKeepsAHolderThatWasToldAndCutsShortOneThatWasNot` first seals one name and not both, since a seal now keeps the proof of each win under it.
 The search of claims lets the first claim end its own attempt once a rival has won one of its names, or a name is closed. Every scenario is still searched without shared fates. A copy of the results of each round is new in the model, since the code now changes them. This has had no second reader.

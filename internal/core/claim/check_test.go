@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/checktest"
@@ -273,16 +274,20 @@ func TestTheRoundsOfAClaimHardlyGrowWithTheFailuresBeforeIt(t *testing.T) {
 
 func TestASpanHoldsASharedFateOnlyWithAllItsNames(t *testing.T) {
 	names := []string{"a", "a/", "a/1", "a/10", "a/2", "a/é", "a/è", "a/2027-01-08", "a/2027-01-08/1", "a/2027-01-08/2", "a/2027-01-089", "a/2027-01-08x",
-		"a/2027-01-09/1", "a/" + lastCharacter + "z", "b", strings.Repeat("-", 400), strings.Repeat("-", 401)}
+		"a/2027-01-08T12", "a/2027-01-08T123", "a/2027-01-08T124", "a/20270108", "a/20270108x", "a/20270108y", "a/20270108T12", "a/20270108T12x",
+		"a/01HZZZZZZZ0000000000000000", "a/01HZZZZZZZ00000000000000001", "a/01HZZZZZZZ00000000000000002", "a/2027-01-09/1", "a/" + lastCharacter + "z", "b", strings.Repeat("-", 400), strings.Repeat("-", 401)}
 	slices.Sort(names)
 	const ninth = 1799452800000 // of January 2027
-	spans := []seal.Span{seal.Dated("a/", ninth), seal.Dated("a/", ninth).Strict()}
+	spans := []seal.Span{seal.Dated("a/", ninth), seal.Dated("a/", ninth).Strict(), seal.Compact("a/", ninth), seal.Compact("a/", ninth).Strict()}
 	for _, name := range append(names, "a/"+lastCharacter, "a/"+proofName, "a/"+proofName+"z", lastCharacter, proofName+"0") {
 		spans = append(spans, seal.Prefix(name), seal.Before("", name), seal.Before("a/", name))
 	}
 	for i, first := range names {
 		for _, last := range names[i+1:] {
 			shared := sharedName(first, last, "0123456789")
+			if !utf8.ValidString(shared) {
+				t.Errorf("a claim on %q and %q has its fate under %q", first, last, shared)
+			}
 			for _, span := range spans {
 				if span.Contains(holderSlot(shared)) && !Strands(span) && !(span.Contains(holderSlot(first)) && span.Contains(holderSlot(last))) {
 					t.Errorf("the %v hold the fate of a claim on %q and %q, and not both of those", span, first, last)
@@ -292,6 +297,9 @@ func TestASpanHoldsASharedFateOnlyWithAllItsNames(t *testing.T) {
 	}
 	if shared := sharedName("a/2027-01-08/10", "a/2027-01-08/11", "0123"); !spans[1].Contains(holderSlot(shared)) {
 		t.Errorf("a rule by date leaves %q behind", shared)
+	}
+	if shared := sharedName("a/000123", "a/000145", "0123"); !seal.Before("a/", "a/000200").Contains(holderSlot(shared)) {
+		t.Errorf("a bound leaves %q behind", shared)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/verdict-project/verdict/internal/core/chain"
+	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
@@ -78,14 +79,14 @@ func fateSlot(last, id string, attempt uint32) string {
 
 // sharedName returns the name under which a claim's attempts have their fates. It is the part that the first and the last of its
 // names have in common, and then a suffix that sorts after them all. So a span holds it only if it holds every one of those names,
-// and no intent outlives its fate. The common part ends at a delimiter, since a date that it cut off might not be one in the names.
+// and no intent outlives its fate. The common part ends in no time, since the names may go on in a way that makes it none.
 func sharedName(first, last, id string) string {
 	n := 0
 	for n < min(len(first), len(last), maxCommon) && first[n] == last[n] {
 		n++
 	}
-	for n > 0 && (!isDelimiter(last[n-1]) || last[n:] >= proofName) {
-		n--
+	for n > 0 && (last[n]&0xc0 == 0x80 || last[n:] >= proofName || endsInTime(last[:n])) {
+		n-- // the first test keeps a character of UTF-8 whole
 	}
 	return last[:n] + proofName + id[:spreadDigits]
 }
@@ -93,8 +94,18 @@ func sharedName(first, last, id string) string {
 // maxCommon keeps a shared name within the length of a name, and spreadDigits spread those of one prefix over the groups.
 const maxCommon, spreadDigits = 256, 4
 
-func isDelimiter(b byte) bool {
-	return b < 0x80 && (b < '0' || b > '9') && (b|0x20 < 'a' || b|0x20 > 'z')
+// endsInTime reports whether some span by date could read a time that ends just where text does.
+func endsInTime(text string) bool {
+	const longestTime = 36 // a UUID
+	dated, compact := seal.Dated("", 0), seal.Compact("", 0)
+	for _, span := range [...]seal.Span{dated, dated.Strict(), compact, compact.Strict()} {
+		for i := max(len(text)-longestTime, 0); i < len(text); i++ {
+			if _, length := span.TimeOf(text[i:]); i+length == len(text) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // isShared reports whether the slot of a fate is under a [sharedName].
