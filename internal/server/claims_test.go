@@ -1,12 +1,10 @@
 package server_test
 
 import (
-	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
@@ -47,26 +45,6 @@ func TestAClaimGetsTheSameAnswerAtEveryNodeAndALosersNamesStayFree(t *testing.T)
 	a.read("y").isProblem(404, "undecided")
 	a.get("/v1/chains/y").isProblem(404, "undecided")
 	a.ask(put("/v1/slots/x%1Fc", "forged")).isProblem(400, "bad-name")
-}
-
-// Without an usher the rivals would each get some intents, and leave rows of them.
-func TestThirtyRivalsPutTheIntentsOfOneClaim(t *testing.T) {
-	t.Parallel()
-	a, b, c := startCluster(t)
-	eventually(t, "a race has left one intent on each name", func() bool { // a machine that stalls can defeat the usher
-		prefix := rand.Text() + "/"
-		var names []string
-		for i := range 30 {
-			names = append(names, fmt.Sprint(prefix, i))
-		}
-		var rivals sync.WaitGroup
-		for i := range 30 {
-			rivals.Go(func() { []*member{a, b, c}[i%3].claim(fmt.Sprint(i), names...) })
-		}
-		rivals.Wait()
-		lines := a.exportOf(prefix)
-		return strings.Count(lines, `\u001fc00000000"`) == len(names) && !strings.Contains(lines, `\u001fc00000001"`)
-	})
 }
 
 // The import stands for a claimant that has died after its intent. Its id is the lowest, so it is waited for.

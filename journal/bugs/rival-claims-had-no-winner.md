@@ -8,6 +8,6 @@
 
 **Fix.** [An usher](../claims.md#the-usher) lets rivals go one at a time.
 
-**Test.** `TestThirtyRivalsPutTheIntentsOfOneClaim`, and the scenarios `queue` and `queue-copies`.
+**Test.** `TestThirtyRivalClaimsOverLongLinksAreAnsweredAtTheirFirstTry`, and the scenarios `queue` and `queue-copies`.
 
 **Cost.** One round trip for each claim that may win.

@@ -82,7 +82,7 @@ func fateSlot(last, id string, attempt uint32) string {
 // and no intent outlives its fate. The common part ends in no time, since the names may go on in a way that makes it none.
 func sharedName(first, last, id string) string {
 	n := 0
-	for n < min(len(first), len(last), maxCommon) && first[n] == last[n] {
+	for n < min(len(first), len(last)-1, maxCommon) && first[n] == last[n] {
 		n++
 	}
 	for n > 0 && (last[n]&0xc0 == 0x80 || last[n:] >= proofName || endsInTime(last[:n])) {
