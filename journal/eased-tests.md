@@ -569,16 +569,24 @@ It now demands that the table is taken, and that its retired records cannot be r
 `TestARemovedNodeIsSaidToBeStoredAsLostOnlyIfItIs` demands that the answer agrees with what another node has stored, and a refusal where the name is ambiguous.
 A second reader found that as strict. The first test had lost its table that begins after the retirement, and has it again.
 
+`TestEveryReleaseIsUpgradedInPlace` no longer upgrades 0.2.0 and 0.3.0 one node at a time, since [their nodes are now refused](bugs/an-old-node-rejoined.md). A second reader found that to be by design. Both keep every scene, both stops under load and their old callers,
+and must now be refused and then upgrade whole. 0.4.0 has both rolling upgrades with their old limits. Only its last node may no longer go back. That step requires an exit, and does not check the reason.
+
 `TestNoShareJoinsARunThatHasNone` demanded that such a share exits with an error, which was the fault. It now demands that the share waits and loads nothing, and then joins the next first share. A second reader agrees.
 
 ## Stamps in the simulator, a burst of results, and what did not run
 
 - **Half of the simulator's seeds ran without stamps,** which no server does. The first 2,800 now have them, and all 3,000 were run so once. The last 200 keep the old draw, by `--mixed-stamps`, and CI hunts the planted bugs with that too, since stamps expose a rollback before the defences behind them are tried.
-- **Go's burst of 750 large results** had fallen to 150 after it failed. It is back, with its 60 s, as `TestKnownIssueABurstOfLargeResultsIsRecordedSlowly`. It is a race, since one run recorded 734 in that time and another all. It fails if fewer than half are recorded, or any is lost. It lacks the old test's rival, which the test of 150 keeps.
+- **Go's burst of 750 large results** had fallen to 150 after it failed. It is back, with its 60 s, as `TestKnownIssueABurstOfLargeResultsIsRecordedSlowly`. It is a race, since one run recorded 734 in that time and another all. It fails if fewer than half are recorded, or any ends otherwise in that time. It lacks the old test's rival, which the test of 150 keeps.
 - **`TestOnlyASmallMachineMaySkipAJob`** allowed a skip on fewer than 16 cores. Its successor, `TestWhatDidNotRunFailsTheRunAndAStallDoesNot`, allows none.
 - **The ceilings** of 50% and 98% in `test/deadlines` are unchanged, and an impaired majority in `.ci/judged` still has none. No series of sound runs has been recorded from which to set tighter ones.
 
-A second reader found the burst and the successor stricter than what they replace, and did not read the simulator's change.
+A second reader found the burst and the successor stricter than what they replace, and did not read the simulator's change. Another read all four:
+
+- The simulator's change is by design, and has a price. Sound code now runs without stamps in about 100 seeds, where it did in 1,500. The planted bugs are hunted as before.
+- The burst is still weaker than the first test of 750, which allowed no late result. It does not follow a late result to its end, so it would miss the loss of one.
+- A job with a stall exits 0 as before, but the last line now counts it as passed and not as skipped. The line above says so.
+- The ceilings are unchanged.
 
 ## The Go client's requests
 

@@ -16,7 +16,7 @@ let requests = 0;
 app.use((req, res, next) => {
   res.set('x-request', `${++requests}`);
   if (req.get('session')) res.append('set-cookie', req.get('session'));
-  if (req.query.timeout) bank(req.query.timeout).then(() => res.headersSent || res.status(503).send('timed out'));
+  if (req.query.timeout) bank(req.query.timeout).then(() => res.headersSent || res.status(Number(req.query.status ?? 503)).send('timed out'));
   if (req.query.compress) { // which has the listeners of drain listen to a stream of its own
     const {on} = res;
     const own = new EventEmitter();
@@ -44,6 +44,13 @@ app.all('/:how', async (req, res, next) => {
   if (how === 'batch') {
     for (let i = 0; i < 100; i++) await sleep(2, res.write(Buffer.alloc(10_000)));
     return bank(`${req.query.order}-end`).then(() => res.end());
+  }
+  if (how === 'piped') { // tells the bank of ORDER-end if its source is read to the end
+    const source = Readable.from(async function* () {
+      for (let i = 0; i < 100; i++) yield await sleep(2, Buffer.alloc(10_000));
+      await bank(`${req.query.order}-end`);
+    }());
+    return source.pipe(res);
   }
   if (how === 'afterthought') return res.status(201).set(headers).send(body), next(new Error('afterthought'));
   if (how === 'trailer') return res.writeHead(201, {trailer: 'outcome'}).write(body), res.addTrailers({outcome: 'declined'}), res.end();
