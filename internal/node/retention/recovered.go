@@ -134,6 +134,11 @@ func handedOver[T any](ctx context.Context, k *Coordinator, part string) (items 
 
 // eachUnder decodes the control group's decisions under a prefix.
 func eachUnder[T any](ctx context.Context, k *Coordinator, prefix string, take func(slot string, item T)) error {
+	return eachUnderSkipping(ctx, k, prefix, take, func(after string) string { return after })
+}
+
+// eachUnderSkipping goes on after the name that skip makes of a page's last item.
+func eachUnderSkipping[T any](ctx context.Context, k *Coordinator, prefix string, take func(slot string, item T), skip func(after string) string) error {
 	for after, more := "", true; more; more = after != "" {
 		listing, err := k.slots.List(ctx, topology.ControlGroup, prefix, after)
 		if err != nil {
@@ -146,7 +151,9 @@ func eachUnder[T any](ctx context.Context, k *Coordinator, prefix string, take f
 			}
 			take(entry.Slot, item)
 		}
-		after = listing.Next
+		if after = listing.Next; after != "" && len(listing.Decisions) > 0 {
+			after = max(after, skip(listing.Decisions[len(listing.Decisions)-1].Slot))
+		}
 	}
 	return nil
 }

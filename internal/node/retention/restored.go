@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"math"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -54,14 +56,28 @@ func (k *Coordinator) loadedPrefix(tables string) string {
 	return fmt.Sprintf("%s%.8x/", handoverPrefix(k.maps.Map().Cluster, "loaded"), sha256.Sum256([]byte(tables)))
 }
 
+// countsDown follows the group in the name of a note, and the furthest of those comes first. The notes of release 0.4.0 count up, and come after them.
+const countsDown = "/-"
+
 // NoteLoaded is safe to repeat.
 func (k *Coordinator) NoteLoaded(ctx context.Context, l Loaded) error {
-	_, err := k.slots.Decide(ctx, fmt.Sprintf("%s%d/%020d/%t", k.loadedPrefix(l.Tables), l.Group, l.Decisions, l.Whole), encode(l))
+	_, err := k.slots.Decide(ctx, fmt.Sprintf("%s%d%s%020d/%t", k.loadedPrefix(l.Tables), l.Group, countsDown, math.MaxInt-l.Decisions, !l.Whole), encode(l))
 	return err
 }
 
-// Loaded returns the furthest that was noted of each group.
+// Loaded returns the furthest that was noted of each group. There is a note for each load, so it reads at most a page of a group's.
 func (k *Coordinator) Loaded(ctx context.Context, tables string) (map[uint32]Loaded, error) {
-	furthest := map[uint32]Loaded{}
-	return furthest, eachUnder(ctx, k, k.loadedPrefix(tables), func(_ string, l Loaded) { furthest[l.Group] = l })
+	furthest, prefix := map[uint32]Loaded{}, k.loadedPrefix(tables)
+	take := func(_ string, l Loaded) {
+		if old, known := furthest[l.Group]; !known || l.Decisions > old.Decisions || l.Decisions == old.Decisions && l.Whole {
+			furthest[l.Group] = l
+		}
+	}
+	skip := func(after string) string {
+		if group, _, down := strings.Cut(strings.TrimPrefix(after, prefix), countsDown); down {
+			return prefix + group + "/." // which is after them all
+		}
+		return after
+	}
+	return furthest, eachUnderSkipping(ctx, k, prefix, take, skip)
 }
