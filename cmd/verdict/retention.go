@@ -21,7 +21,8 @@ func newRetentionCommand() *cobra.Command {
 A rule goes by the time IN THE NAME, and not by when a slot was decided. It covers
 the names in which PREFIX is directly followed by a date such as 2027-01-08 or
 2027/01/08, which counts as the end of that day in UTC, by a UUIDv7, or by a ULID.
-Any other name is kept for ever. No wrong clock makes a rule retire a slot early.
+Any other name is kept for ever. Once a rule is set, no wrong clock makes it retire
+a slot early.
 
 With --yyyymmdd the rule goes by dates such as 20270108 instead. It then also takes
 the serial number 20200101 for a date, so use it only where names hold no others.

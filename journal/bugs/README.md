@@ -547,3 +547,4 @@ Found in release 0.2.0:
 - [A coroutine passed for a lost result](a-coroutine-passed-for-a-lost-result.md)
 - [A cut of half a lease ended terms](a-cut-of-half-a-lease-ended-terms.md)
 - [A restore that went on read a note for each earlier load](a-restore-read-all-its-notes.md)
+- [A stopped group locks a client out of `once`](a-stopped-group-locked-a-client-out.md)

@@ -18,7 +18,10 @@ import (
 func TestTheProgressOfARestoreIsReadInAPageForEachGroup(t *testing.T) {
 	notes, pages := map[string]string{}, 0
 	k := &Coordinator{maps: gossip.New(mesh.New(t.Context(), topology.Node{ID: 1}, nil, nil), new(topology.Map), nil)}
-	k.slots.Decide = func(_ context.Context, slot, value string) (string, error) { notes[slot] = value; return value, nil }
+	k.slots.Decide = func(_ context.Context, slot string, value []byte) ([]byte, error) {
+		notes[slot] = string(value)
+		return value, nil
+	}
 	k.slots.List = func(_ context.Context, _ uint32, prefix, after string) (page Listing, _ error) {
 		pages++
 		for _, slot := range slices.Sorted(maps.Keys(notes)) {
@@ -32,7 +35,7 @@ func TestTheProgressOfARestoreIsReadInAPageForEachGroup(t *testing.T) {
 	for group := range uint32(12) {
 		for count := range 50 {
 			if want[group] = (Loaded{"t", group, count, false}); group == 3 || group == 4 && count < 5 { // as release 0.4.0 noted it
-				notes[fmt.Sprintf("%s%d/%020d/false", k.loadedPrefix("t"), group, count)] = encode(want[group])
+				notes[fmt.Sprintf("%s%d/%020d/false", k.loadedPrefix("t"), group, count)] = string(encode(want[group]))
 			} else if err := k.NoteLoaded(t.Context(), want[group]); err != nil {
 				t.Fatal(err)
 			}

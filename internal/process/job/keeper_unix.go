@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -91,7 +92,7 @@ func keep(lifeline *os.File) {
 	for {
 		select {
 		case s := <-signals: // which a command sends to its parent, and means for the runner
-			if os.Getppid() == runner {
+			if os.Getppid() == runner && slices.Contains(stopSignals, s) {
 				_ = syscall.Kill(runner, s.(syscall.Signal))
 			}
 		case <-abandoned:
