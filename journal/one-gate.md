@@ -44,10 +44,16 @@ So a claim now gives its seat up after 100 ms, unless the nodes are short of tim
 
 Echoes go ahead of calls, so they show no queue in such a surge. In all these runs the backlog took 5 to over 14 s to clear, and no plain proposal was late.
 
+## What it costs the main job
+
+We could not tell. In three runs of `bench flat-out --deployed --go-client` in turn with 0.4.0, this release with all its fixes decided 38,019, 74,732 and 117,366 slots a second, against 44,199, 54,889 and 102,187.
+The host took much of the machine's time in the first two turns. The last was the quietest, and both builds then used 0.04 processor seconds for 1,000 decisions.
+
 ## What is left
 
 - Appends, `once` and elections are still admitted slot by slot. After three nodes had been frozen for 4 s at a third of the capacity, every call of `once` was in time from 8 s after the thaw, in six runs of six.
   **Appends to one chain were not:** at 3,950 to 5,270 a second, 43%, 71%, 82%, 82%, 86% and all of them were in time from 8 s to 28 s after it. The cause is not found.
+- 3,000 elections with leases of 5 s lost no term from 16 s to 28 s after a freeze of 1.5 s, in three runs. With 0.4.0, in turn, they lost 940, 2,335 and 526.
 - The rooms go in order of arrival, and not by identity.
 - Beats have no name, and are limited beside the gate.
 - The routes of slots, listings and administrators have a table of their own, in `server/routes.go`.

@@ -8,4 +8,6 @@
 
 **Fix.** A node is avoided if a majority is *better off than it*, and one that is aside is better off than one that is suspected (`canDoWithout`). A node also stops being aside once its majority has been silent for 250 ms, and not only when those links are down, so that Go clients come back to it. In two runs of the same scene, with the cheap HTTP/2 client on eight cores, that second's median was 4 and 10 ms, and no proposal was late. In six runs with the stock client on twelve cores it was 8 to 71 ms, and none was late. But in one of those the next seconds' medians were 295 to 602 ms, so three nodes near their capacity can still keep a queue that callers will not wait for.
 
+In three later runs in turn with 0.4.0, on twelve quiet cores, that median was 44, 31 and 94 ms, against 356, 401 and 393. No proposal was late, against 158, 0 and 11.
+
 **Test.** `TestCallsLeaveNodesThatAreCutOffWhileAnotherIsAside` and `TestANodeIsNotSparedByOthersThatHaveFallenSilent`. **Cost.** A node that is still cold becomes a home sooner when others fall silent. Its calls then take two phases.
