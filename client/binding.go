@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
-	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -37,7 +36,7 @@ func (c *Client) AwaitsOpening(ctx context.Context) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	m, err := topology.ParseForRouting([]byte(reply.Value))
+	m, err := processMaps.parse(reply.Value)
 	if err != nil {
 		return false, because(ErrUnavailable, err)
 	}
