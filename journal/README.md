@@ -73,6 +73,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [An overload of large values](an-overload-of-large-values.md) | Turns, places and refusals count a value by what it costs; over nine tenths of capacity is kept | Memory and copies were the cause. |
 | [How we measure](measuring.md) | Waits count from when a request was due, not sent; the client's retries can move etcd's figure sixfold | Retrying after 250 ms is fair to both systems. |
 | [How the Go client's calls travel](client-stream.md) | Plain frames decide 10 to 24% more than a gRPC stream | The transport holds throughput down. |
+| [A map is parsed once](a-map-is-parsed-once.md) | The clients of a process share a parse, found by the digest of its text: a p99 of 9 ms when the map changes, against 130 | none recorded |
 | [Serving HTTP](serving-http.md) | A stock server with HTTP/2 replaces a fast path that had saved 6 to 8%, and cost a remote crash | Limits on counts bound memory. |
 | [Notice before a stop](notice-before-a-stop.md) | A node learns from its balancers' checks how long to go on serving: no call fails in a rolling restart | none recorded |
 | [HTTP/2 by callback](http2-by-callback.md) | Our own streams on x/net's frames take a decision from 290 to 157 µs | Frames must be held back to bound what a stranger begins. |

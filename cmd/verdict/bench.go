@@ -98,7 +98,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&b.gap, "gap", 0, "keep the batches of each local node this far apart, as a slower network would")
 	// --by-second shows whether an overload ends, and why not. It is off since each reading of the metrics costs a node some
 	// milliseconds, which shows in a p99. Give it to study faults and overloads (journal/an-overload-ends-with-its-cause.md).
-	flags.BoolVar(&b.config.BySecond, "by-second", false, "also report each second's waits, with the nodes' calls, retries and messages")
+	flags.BoolVar(&b.config.BySecond, "by-second", false, "also report each second's waits, with the nodes' calls, retries, messages, collections and slowest sync")
 	flags.IntVar(&b.config.Connections, "connections", 0, "with --http frames or --go-client, first open this many to each node, and spread the requests over them")
 	// --pool spares nodes the handshakes of a crowd. It is off since most callers set no bound. Give it to see what one gains (journal/handshake-storms.md).
 	flags.IntVar(&b.config.Pool, "pool", 0, "with --http 1.1, keep at most this many connections to each node")

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"io"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -27,6 +28,52 @@ type Counts struct {
 	Messages  float64 `json:"messages"` // urgent ones, to other nodes
 	Dropped   float64 `json:"dropped"`
 	Processor float64 `json:"processor_s"`
+	// Collections are of garbage, and count when their marking ends.
+	Collections float64 `json:"collections"`
+}
+
+// NodesSecond is what all the nodes did in one second.
+type NodesSecond struct {
+	Counts
+	// SlowestSync bounds the longest time that a node took to make a batch durable. It is up to twice that, since the nodes
+	// count those times in buckets that double. For one beyond the last bucket, it is twice that bucket's bound.
+	SlowestSync Millis `json:"slowest_sync_ms"`
+}
+
+// syncs is a histogram of a node's flushes: how many took no more than each bound.
+type syncs struct {
+	bounds []Millis
+	counts []float64
+}
+
+// slowestSince returns the bound of the slowest flush since an earlier reading, which may be empty.
+func (s syncs) slowestSince(earlier syncs) (slowest Millis) {
+	quicker := 0.0
+	for i, count := range s.counts {
+		if i < len(earlier.counts) {
+			count -= earlier.counts[i]
+		}
+		if count > quicker {
+			slowest, quicker = s.bounds[i], count
+		}
+	}
+	return slowest
+}
+
+func (s *syncs) addBucket(labels string, count float64) {
+	_, text, _ := strings.Cut(labels, `le="`)
+	seconds, _ := strconv.ParseFloat(strings.TrimRight(text, `"}`), 64)
+	bound := Millis(1000 * seconds)
+	if math.IsInf(seconds, 1) && len(s.bounds) > 0 {
+		bound = 2 * s.bounds[len(s.bounds)-1]
+	}
+	s.bounds, s.counts = append(s.bounds, bound), append(s.counts, count)
+}
+
+// reading is a node's page of metrics.
+type reading struct {
+	Counts
+	syncs syncs
 }
 
 // metric says where a count comes from: it is the sum of the series whose name and labels match.
@@ -43,7 +90,7 @@ func (c *Counts) metrics() []metric {
 		{&c.Ballots, "verdict_ballots_total", nil}, {&c.Retries, "verdict_retries_total", nil}, {&c.Hedges, "verdict_hedges_total", nil},
 		{&c.Messages, "verdict_peer_sent_messages_total", []string{`"urgent"`}},
 		{&c.Dropped, "verdict_peer_dropped_messages_total", []string{`"urgent"`}},
-		{&c.Processor, "process_cpu_seconds_total", nil},
+		{&c.Processor, "process_cpu_seconds_total", nil}, {&c.Collections, "go_gc_duration_seconds_count", nil},
 	}
 }
 
@@ -56,25 +103,33 @@ func (c *Counts) Add(from, to Counts) {
 }
 
 // readCounts returns what the process of the node at an address has counted since it started, and whether it told.
-func readCounts(ctx context.Context, client access.Client, addr string) (c Counts, ok bool) {
+func readCounts(ctx context.Context, client access.Client, addr string) (c reading, ok bool) {
 	resp, err := client.Do(ctx, http.MethodGet, addr, "/metrics", nil)
 	if err != nil {
 		return c, false
 	}
 	defer resp.Body.Close()
-	c, err = ParseCounts(resp.Body)
+	c, err = parseReading(resp.Body)
 	return c, err == nil && resp.StatusCode == http.StatusOK
 }
 
 // ParseCounts reads a node's page of metrics.
-func ParseCounts(page io.Reader) (c Counts, _ error) {
+func ParseCounts(page io.Reader) (Counts, error) {
+	c, err := parseReading(page)
+	return c.Counts, err
+}
+
+func parseReading(page io.Reader) (c reading, _ error) {
 	lines, metrics := bufio.NewScanner(page), c.metrics()
 	for lines.Scan() {
 		series, text, _ := strings.Cut(lines.Text(), " ")
 		name, labels, _ := strings.Cut(series, "{")
+		value, _ := strconv.ParseFloat(text, 64)
+		if name == "verdict_flush_seconds_bucket" {
+			c.syncs.addBucket(labels, value)
+		}
 		for _, m := range metrics {
 			if m.name == name && (m.labels == nil || slices.ContainsFunc(m.labels, func(l string) bool { return strings.Contains(labels, l) })) {
-				value, _ := strconv.ParseFloat(text, 64)
 				*m.count += value
 			}
 		}
@@ -96,7 +151,7 @@ type counter struct {
 	base    Counts // from which the present process counts
 	dead    bool   // as far as the faults say
 	lost    bool   // a reading failed, so total is too low
-	seconds []Counts
+	seconds []NodesSecond
 }
 
 // startCounting takes the first reading of the nodes at the given addresses.
@@ -134,14 +189,14 @@ func (all counters) follow(ctx context.Context) {
 				continue
 			}
 			if now.Processor < last.Processor {
-				last = Counts{} // another process
+				last = reading{} // another process
 			}
-			var each Counts
-			each.Add(last, now)
+			each := NodesSecond{SlowestSync: now.syncs.slowestSince(last.syncs)}
+			each.Add(last.Counts, now.Counts)
 			for _, m := range each.metrics() {
 				*m.count /= float64(seconds)
 			}
-			c.seconds, last = append(c.seconds, slices.Repeat([]Counts{each}, seconds)...), now
+			c.seconds, last = append(c.seconds, slices.Repeat([]NodesSecond{each}, seconds)...), now
 		}
 	})
 }
@@ -152,9 +207,10 @@ func (all counters) finish(r *Report) {
 	for _, c := range all {
 		for i, second := range c.seconds {
 			if i == len(r.Nodes) {
-				r.Nodes = append(r.Nodes, Counts{})
+				r.Nodes = append(r.Nodes, NodesSecond{})
 			}
-			r.Nodes[i].Add(Counts{}, second)
+			r.Nodes[i].Add(Counts{}, second.Counts)
+			r.Nodes[i].SlowestSync = max(r.Nodes[i].SlowestSync, second.SlowestSync)
 		}
 	}
 	if r.Decisions == 0 || slices.ContainsFunc(all, func(c counter) bool { return c.lost }) {
@@ -189,5 +245,5 @@ func (c *counter) read() Counts {
 	defer cancel()
 	counts, ok := readCounts(ctx, c.client, c.addr)
 	c.lost = c.lost || !ok
-	return counts
+	return counts.Counts
 }

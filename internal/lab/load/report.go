@@ -44,7 +44,7 @@ type Report struct {
 	Generator Generator     `json:"generator"`
 	Timeline  []Second      `json:"timeline"`
 	// Nodes has what all the nodes did in each second, if BenchConfig.BySecond was set.
-	Nodes []Counts `json:"nodes_by_second,omitempty"`
+	Nodes []NodesSecond `json:"nodes_by_second,omitempty"`
 }
 
 // Figures sums up some of a run's requests.
@@ -188,7 +188,7 @@ func (r *Report) writeSeconds(out io.Writer) {
 		return
 	}
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprint(table, "second\tp50\tp99\tmissed\tcalls\twon\trefused\tballots\tretries\thedges\tmessages\tdropped\tcores\t")
+	fmt.Fprint(table, "second\tp50\tp99\tmissed\tcalls\twon\trefused\tballots\tretries\thedges\tmessages\tdropped\tcores\tcollections\tsyncs within\t")
 	var spared []Second
 	if r.Spared != nil {
 		spared = r.Spared.Timeline
@@ -201,7 +201,7 @@ func (r *Report) writeSeconds(out io.Writer) {
 		for _, count := range []float64{n.Calls, n.Won, n.Refused, n.Ballots, n.Retries, n.Hedges, n.Messages, n.Dropped} {
 			fmt.Fprintf(table, "%.0f\t", count)
 		}
-		if fmt.Fprintf(table, "%.1f\t", n.Processor); i < len(spared) {
+		if fmt.Fprintf(table, "%.1f\t%.0f\t%v\t", n.Processor, n.Collections, n.SlowestSync); i < len(spared) {
 			fmt.Fprintf(table, "%v\t", spared[i].Proposals.P99)
 		}
 		fmt.Fprintln(table)
