@@ -2,6 +2,9 @@ package node
 
 import (
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -50,7 +53,7 @@ func (b *Burst) receiveForward(from uint32, message []byte) error {
 	}
 	asker, known := n.forwards.askers.Load(from)
 	if !known {
-		asker, _ = n.forwards.askers.LoadOrStore(from, &forwarder{n, from})
+		asker, _ = n.forwards.askers.LoadOrStore(from, &forwarder{n, from, rate.NewLimiter(spareBytes/4, spareBytes)})
 	}
 	c := call{
 		node: n, req: req, caller: nobody{}, asker: mesh.Ticket{To: asker.(*forwarder), Group: group, Tag: tag},
@@ -69,6 +72,17 @@ func (b *Burst) receiveForward(from uint32, message []byte) error {
 type forwarder struct {
 	node *Node
 	from uint32
+	// spare is the bytes of large decisions that go to that node though its link is jammed. One hiccup jams a link with the
+	// rounds of other calls, and refusing a few answers would not clear it.
+	spare *rate.Limiter
+}
+
+// spareBytes are made up again in four seconds, which no usable link notices.
+const spareBytes = 128 << 10
+
+// hasRoomFor reports whether a decision may be sent.
+func (f *forwarder) hasRoomFor(value string) bool {
+	return len(value) < peer.Large || !mesh.Jammed(f.node.mesh.Links.Load(f.from)) || f.spare.AllowN(time.Now(), len(value))
 }
 
 func (f *forwarder) Answered(out *mesh.Batch, answers []mesh.Answer) {
@@ -78,7 +92,7 @@ func (f *forwarder) Answered(out *mesh.Batch, answers []mesh.Answer) {
 			a.Value = "" // the call has it
 		case a.Outcome == replica.Refused && a.Value == "":
 			a.Value = f.reason(a.Group)
-		case (a.Outcome == replica.Chosen || a.Outcome == replica.Lost) && len(a.Value) >= peer.Large && mesh.Jammed(f.node.mesh.Links.Load(f.from)):
+		case (a.Outcome == replica.Chosen || a.Outcome == replica.Lost) && !f.hasRoomFor(a.Value):
 			a.Outcome, a.Value = replica.Refused, mesh.Overloaded
 		}
 		message := wire.AppendUint(wire.AppendWord(out.Message(mesh.TagReply), a.Tag), uint64(a.Outcome))

@@ -18,7 +18,7 @@ import (
 //     pass it.
 //   - It passes over a replica whose link has a queue, if a majority's have none. If those have one too, it waits
 //     for the replica that it has asked, since another would only add to the queues.
-//   - A node refuses to send another a large decision over a link that is jammed, since a read is small on its way in.
+//   - A node refuses to send another many large decisions over a link that is jammed, since a read is small on its way in.
 
 // QueueDelay is how late an echo must be to show a queue on a link, rather than a burst or a busy core.
 const QueueDelay = 50 * time.Millisecond
