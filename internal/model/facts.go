@@ -52,7 +52,7 @@ func isLower(a, b paxos.Ballot) bool {
 	case a.Homes != b.Homes:
 		return a.Homes < b.Homes
 	case a.Turn != b.Turn:
-		return a.Turn < b.Turn
+		return slices.Compare(a.Turn[:], b.Turn[:]) < 0
 	case a.Seat != b.Seat:
 		return a.Seat < b.Seat
 	}

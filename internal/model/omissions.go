@@ -19,6 +19,7 @@ var omissions = []struct {
 	{"any loss of a disk but the last nodes' return to one snapshot (--snapshots)", func(s *Scenario) bool { return s.Snapshots }},
 	{"reads at all nodes but one (--one-reader)", func(s *Scenario) bool { return s.OneReader }},
 	{"proposals at the slot's first home (--home-away)", func(s *Scenario) bool { return s.HomeAway }},
+	{"proposals and turns of the seats that are passed over from the start (--passed)", func(s *Scenario) bool { return s.Passed > 0 }},
 	{"all that comes before the new holder's claim (--claimed)", func(s *Scenario) bool { return s.Claimed }},
 	{"all that comes before a spare machine votes (--spared)", func(s *Scenario) bool { return s.Spared }},
 	{"all that comes before the parked replicas vote again (--resumed)", func(s *Scenario) bool { return s.Resumed }},

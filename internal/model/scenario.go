@@ -54,6 +54,9 @@ type Scenario struct {
 	PutBack int
 	// StandIns are turns, in which the first slot's home is passed over or takes its slots back. The proposers then follow that slot's order.
 	StandIns int
+	// Passed narrows StandIns: so many seats of the first slot's order were passed over before the search, and stay so. The
+	// proposers and the turns begin after them, which brings the last seats within reach.
+	Passed int
 	// Repairs are pulls by a replica that votes.
 	Repairs int
 	// ReadErrors make a disk fail to read a record.
@@ -249,6 +252,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "stamps", Count: &s.Stamps, Help: "saves of the stamps by which peers disprove a disk that was put back"},
 		{Name: "put-back", Count: &s.PutBack, Help: "this many of the first nodes may go back to a snapshot, against which the others hold proof"},
 		{Name: "stand-ins", Count: &s.StandIns, Help: "turns, in which a seat's slots pass to the next seats without a new map, or back"},
+		{Name: "passed", Count: &s.Passed, Help: "with stand-ins: this many seats are passed over from the start, and the next ones propose"},
 		{Name: "repairs", Count: &s.Repairs, Help: "background copies by a voting replica"},
 		{Name: "read-errors", Count: &s.ReadErrors, Help: "failures to read a record from the disk"},
 		{Name: "each", Flag: &s.Each, Help: "give each proposer that many retries, rather than all of them together"},
@@ -358,6 +362,10 @@ func (s Scenario) Validate() error {
 		return errors.New("back needs steps, and cannot go with redirect or crossing")
 	case s.HomeAway && (s.StandIns < 2 || s.Proposers != 2 || s.Rehome):
 		return errors.New("home-away needs two proposers and at least two stand-ins, and cannot go with rehome")
+	case s.Passed > 0 && (s.StandIns == 0 || s.Passed+once(s.HomeAway)+max(s.Proposers, 2) > s.Replicas):
+		return errors.New("passed needs stand-ins, and must leave a seat for each proposer, and two at least")
+	case s.Passed > 0 && (s.Rehome || s.Forming || s.Recovery || s.Restarted || s.Progress || s.Floor || s.Conflict || s.WentBack || s.Move || s.Parked+s.Lost+s.PutBack+s.Spares > 0):
+		return errors.New("passed sets up the start, so it cannot go with rehome, forming, recovery, restarted, progress, floor, conflict, went-back, move, parked, lost, put-back or spares")
 	case s.LastHome && (s.Rehome || s.WentBack || s.Progress):
 		return errors.New("last-home cannot go with rehome, went-back or progress")
 	case s.Unfit && !s.Move:
@@ -432,7 +440,7 @@ func (s *Scenario) homesCopy() bool { return s.Renewal || s.Rehome || s.StandIns
 
 // isHome reports whether a node holds, or will hold, the home seat of a slot.
 func (s *Scenario) isHome(id int) bool {
-	return s.rank(id) == 0 || id < len(s.slots()) && !s.Runs && !s.LastHome || id >= s.Replicas || s.Rehome && id == firstHome || s.mayStandIn(id)
+	return s.rank(id) == s.Passed || id < len(s.slots()) && !s.Runs && !s.LastHome || id >= s.Replicas || s.Rehome && id == firstHome || s.mayStandIn(id)
 }
 
 // mayPropose reports whether clients propose at a node. A new holder is the

@@ -27,17 +27,29 @@ func (s *Scenario) passable() int { return 1 + once(s.Proposers > 2 || s.HomeAwa
 
 // isProposer reports whether a founder is among the Proposers.
 func (s *Scenario) isProposer(id int) bool {
-	rank := s.rank(id) - once(s.HomeAway)
+	rank := s.rank(id) - s.Passed - once(s.HomeAway)
 	return rank >= 0 && rank < s.Proposers
 }
 
-func (s *Scenario) mayStandIn(id int) bool { return s.StandIns > 0 && s.rank(id) <= s.passable() }
+func (s *Scenario) mayStandIn(id int) bool {
+	return s.StandIns > 0 && s.rank(id) >= s.Passed && s.rank(id) <= s.Passed+s.passable()
+}
 
+// passFirstSeats begins the turns of Scenario.Passed. They are deep only if they must be, so that a search can make them so.
+func (n *node) passFirstSeats() check.Effects {
+	order := n.replica.Order(slotNames[0])
+	for _, seat := range order[:n.group.Passed] {
+		n.replica.NextTurn(seat, n.group.Passed > 2)
+	}
+	return check.Effects{}
+}
+
+// turnsKnown counts those since the search began.
 func (n *node) turnsKnown() (known int) {
-	for _, count := range n.replica.Turns() {
+	for _, count := range n.replica.Turns()[:paxos.MaxSeats] {
 		known += int(count)
 	}
-	return known
+	return known - n.group.Passed
 }
 
 // offerTurns spends no budget, so that several nodes may begin the same turn. A node stops once it knows of enough.
@@ -46,47 +58,58 @@ func (n *node) offerTurns(offer offer) {
 		return
 	}
 	order := n.replica.Order(slotNames[0])
-	for _, seat := range order[:n.group.passable()] {
+	for _, seat := range order[n.group.Passed:][:n.group.passable()] {
 		name := "pass over the seat of " + nodeName(int(seat))
 		if n.replica.Turns().PassedOver(seat) {
 			name = "give the slots back to the seat of " + nodeName(int(seat))
 		}
-		offer(name, "", func(*check.Env) { n.replica.NextTurn(seat) })
+		offer(name, "", func(*check.Env) { n.replica.NextTurn(seat, true) })
+		if n.group.Passed == 2 && !n.replica.Turns().IsDeep() { // only for a third seat does the depth matter
+			offer(name+", by an old map", "", func(*check.Env) { n.replica.NextTurn(seat, false) })
+		}
 	}
 }
 
 func noteTurn(env *check.Env, turn paxos.Turn) {
-	if turn != 0 {
+	if !turn.IsZero() {
 		env.Reach(goalStoodIn)
 	}
 }
 
 // outdates reads a ballot's Turn as the argument does, whatever the code does.
 func outdates(promised paxos.Turns, b paxos.Ballot) bool {
-	first, second := uint32(b.Turn>>32), uint32(b.Turn)
-	switch {
-	case first/8%2 == 0:
-		return first/8 < promised[b.Seat]
-	case first/8 < promised[first%8]:
-		return true
-	case second/8%2 == 0:
-		return second/8 < promised[b.Seat]
+	for rank, word := range b.Turn {
+		switch {
+		case rank == 2 && promised[paxos.MaxSeats] == 0:
+			return false
+		case word/8%2 == 0:
+			return word/8 < promised[b.Seat]
+		case word/8 < promised[word%8]:
+			return true
+		}
 	}
-	return second/8 < promised[second%8]
+	return false
 }
 
 func turnText(b paxos.Ballot) string {
-	if b.Turn == 0 {
+	if b.Turn.IsZero() {
 		return ""
 	}
-	return fmt.Sprintf(" in turn %d.%d", uint32(b.Turn>>32)/8, uint32(b.Turn)/8)
+	text := fmt.Sprintf(" in turn %d.%d", b.Turn[0]/8, b.Turn[1]/8)
+	if b.Turn[2] != 0 {
+		text += fmt.Sprintf(".%d.%d", b.Turn[2]/8, b.Turn[3]/8)
+	}
+	return text
 }
 
 func turnsText(turns paxos.Turns) (text string) {
-	for seat, count := range turns {
+	for seat, count := range turns[:paxos.MaxSeats] {
 		if count > 0 {
 			text += fmt.Sprintf(" after turn %d of %s", count, nodeName(seat))
 		}
+	}
+	if text != "" && !turns.IsDeep() {
+		text += ", by an old map"
 	}
 	return text
 }

@@ -20,6 +20,8 @@ const (
 	RecordsLevel = 6
 	// MarkerPartsLevel brought retired markers that travel in parts, and the digest of them in the question for a piece.
 	MarkerPartsLevel = 6
+	// DeepTurnLevel brought the turns by which a slot passes over more than two seats.
+	DeepTurnLevel = 6
 	// StandInLevel brought the turns by which a group passes over a seat, in headers, pages and ballots.
 	StandInLevel = 5
 	// ChainLevel brought the slots of chains, which an earlier node would send to other groups, and leave out of exports.

@@ -53,7 +53,7 @@ func (b Ballot) Less(other Ballot) bool {
 	return cmp.Or(
 		cmp.Compare(b.Round, other.Round),
 		cmp.Compare(b.Homes, other.Homes),
-		cmp.Compare(b.Turn, other.Turn),
+		b.Turn.Compare(other.Turn),
 		cmp.Compare(b.Seat, other.Seat),
 		cmp.Compare(b.Era, other.Era),
 		cmp.Compare(b.Boot, other.Boot),
@@ -79,9 +79,9 @@ func (b Ballot) String() string {
 	if b.Round > SealRound {
 		return fmt.Sprintf("seal+%d.%d.%x", b.Round-SealRound, b.Seat, b.Boot)
 	}
-	if turn := b.Turn; turn != 0 {
-		b.Turn = 0
-		return fmt.Sprintf("%s/%x", b.String(), uint64(turn))
+	if turn := b.Turn; !turn.IsZero() {
+		b.Turn = Turn{}
+		return b.String() + "/" + turn.String()
 	}
 	if b.Homes != 0 {
 		return fmt.Sprintf("home.%x.%x@%d", b.Era, b.Boot, b.Homes.Version())

@@ -171,7 +171,7 @@ func (c *twinCluster) step() {
 		c.proposeRun(n)
 	case draw < 922:
 		seat := paxos.Seat(c.random.IntN(3))
-		on("turn", func(r *replica.Replica) { r.NextTurn(seat) })
+		on("turn", func(r *replica.Replica) { r.NextTurn(seat, true) })
 	case draw < 935:
 		id, p := c.proposal()
 		on("propose", func(r *replica.Replica) { r.Propose(id, slot, p) })

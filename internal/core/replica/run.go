@@ -49,7 +49,7 @@ type runHead struct {
 	requests []proposer
 }
 
-// RunSlot is one slot of a run. It fills one line of the processor's cache.
+// RunSlot is one slot of a run.
 type RunSlot struct {
 	run *runHead
 	// text has the encodings of the name, the ballot and the proposal, which begin at these offsets. That of the name leaves out its length.

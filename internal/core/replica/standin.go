@@ -33,10 +33,10 @@ func (r *Replica) Order(slot string) [paxos.MaxSeats]paxos.Seat {
 }
 
 // NextTurn passes a seat over, or gives it its slots back. The others hear of that when this replica copies from them.
-// No replica of release 0.3.0 can read what follows.
-func (r *Replica) NextTurn(seat paxos.Seat) {
+// No replica of release 0.3.0 can read what follows, nor one of 0.4.0 if the turn is deep.
+func (r *Replica) NextTurn(seat paxos.Seat, deep bool) {
 	if r.Voting() {
-		r.promiseTurns(r.header.Turns.Next(seat))
+		r.promiseTurns(r.header.Turns.Next(seat, deep))
 	}
 }
 
@@ -71,7 +71,7 @@ func (r *Replica) earnTurns() {
 }
 
 // hasTurnsToEarn reports whether the flushed turns give this seat any slots that the earned ones do not. They do if it has
-// taken its own back, or if another seat has been passed over. A seat that is passed over itself needs none.
+// taken its own back, if another seat has been passed over, or if they have become deep. A seat that is passed over itself needs none.
 func (r *Replica) hasTurnsToEarn() bool {
 	turns, own := &r.flushedTurns, r.header.Seat
 	for seat := range paxos.Seat(paxos.MaxSeats) {
@@ -79,5 +79,5 @@ func (r *Replica) hasTurnsToEarn() bool {
 			return !turns.PassedOver(own)
 		}
 	}
-	return false
+	return turns.IsDeep() != r.earned.IsDeep() && !turns.PassedOver(own)
 }

@@ -230,7 +230,7 @@ func (g *group) event(verb string, i int, args []string) {
 		zones[index(args[1])] = "home"
 		m.Rehome(paxos.NewHomes(uint32(args[0][0]-'0'), []paxos.HomeRule{{Zone: "home"}}, zones))
 	case "turn":
-		m.NextTurn(paxos.Seat(index(args[0])))
+		m.NextTurn(paxos.Seat(index(args[0])), true)
 	case "pull", "probe":
 		for _, source := range args {
 			m.Pull(paxos.Seat(index(source)), verb == "probe")
