@@ -26,7 +26,7 @@ func TestAClientThatOwesTooMuchClaimsNothingAndDropsNothing(t *testing.T) {
 	}, func(t *testing.T, c *Client) {
 		body, owed := strings.Repeat("v", 65000), 0
 		var letGo atomic.Int64
-		for ; !c.debts.areTooMany(); owed++ {
+		for ; !c.debts.reach(muchOwedBytes); owed++ {
 			c.owe(debt{stream.OnceCall{Op: stream.OnceEnd, Name: fmt.Sprint(owed), Body: body}, func() { letGo.Add(1) }})
 		}
 		time.Sleep(5 * time.Minute)
@@ -41,8 +41,55 @@ func TestAClientThatOwesTooMuchClaimsNothingAndDropsNothing(t *testing.T) {
 				t.Fatalf("result %d of %d was dropped", i, owed)
 			}
 		}
-		if c.debts.areTooMany() || letGo.Load() != int64(owed) {
+		if c.debts.reach(muchOwedBytes) || letGo.Load() != int64(owed) {
 			t.Errorf("%d of %d heartbeats have ended", letGo.Load(), owed)
+		}
+	})
+}
+
+// withAStoppedGroup tells a story in which the names that begin with "stopped" get no answer. It counts the claims of those.
+func withAStoppedGroup(t *testing.T, story func(t *testing.T, c *Client, claims *atomic.Int64)) {
+	var claims atomic.Int64
+	withAnswers(t, func(r *http.Request) (int, string) {
+		switch {
+		case strings.HasPrefix(r.URL.Path, stream.OncePath+"stopped"):
+			if r.Method == http.MethodPost {
+				claims.Add(1)
+			}
+			return http.StatusServiceUnavailable, `{"type":"urn:verdict:problem:unavailable"}`
+		case r.Method == http.MethodGet:
+			return http.StatusNotFound, `{"type":"urn:verdict:problem:undecided"}`
+		case r.Method == http.MethodPost:
+			return http.StatusCreated, `{"state":"claimed","fence":1,"run":"0.0123456789abcdef"}`
+		}
+		return http.StatusCreated, `{"state":"succeeded","fence":1}`
+	}, func(t *testing.T, c *Client) { story(t, c, &claims) })
+}
+
+func (c *Client) oweAStoppedGroup(weight int) {
+	for body := strings.Repeat("v", 60000); !c.debts.reach(weight); {
+		c.owe(debt{stream.OnceCall{Op: stream.OnceEnd, Name: "stopped", Body: body}, func() {}})
+	}
+}
+
+func TestTheDebtsOfAStoppedGroupLockOutNoOtherName(t *testing.T) {
+	withAStoppedGroup(t, func(t *testing.T, c *Client, claims *atomic.Int64) {
+		action := func(context.Context, int) ([]byte, error) { return nil, nil }
+		c.oweAStoppedGroup(muchOwedBytes)
+		if result, err := c.Once(t.Context(), "sound", nil, action); err != nil || !result.Ran {
+			t.Errorf("a name of sound groups gives %+v, %v", result, err)
+		}
+		if _, err := c.Once(t.Context(), "stopped too", nil, action); !errors.Is(err, ErrUnavailable) || claims.Load() > 0 {
+			t.Errorf("a name of the stopped group gives %v, after %d claims", err, claims.Load())
+		}
+		var paid atomic.Bool
+		c.owe(debt{stream.OnceCall{Op: stream.OnceEnd, Name: "sound"}, func() { paid.Store(true) }})
+		if time.Sleep(2 * (DefaultTimeout + debtPause)); !paid.Load() {
+			t.Error("a result for sound groups waits behind the others")
+		}
+		c.oweAStoppedGroup(maxOwedBytes)
+		if _, err := c.Once(t.Context(), "sound too", nil, action); !errors.Is(err, errOwesTooMuch) {
+			t.Errorf("at the bound of the debts, a call gives %v", err)
 		}
 	})
 }
