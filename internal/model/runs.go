@@ -163,7 +163,7 @@ func (n *node) read(env *check.Env, i int) {
 
 func (n *node) beginRun(slots int) *replica.RunBuilder {
 	b := new(replica.RunBuilder)
-	b.Begin(replica.RunID{Home: nodeID(n.id), Boot: bootID(n.boots), Number: uint64(n.lastID) + 1}, nil, slots, 0)
+	b.Begin(new(replica.Run), replica.RunID{Home: nodeID(n.id), Boot: bootID(n.boots), Number: uint64(n.lastID) + 1}, nil, slots, 0)
 	return b
 }
 

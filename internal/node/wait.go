@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -111,7 +112,7 @@ func (n *Node) poll(slot string) {
 func (n *Node) hearOfDecision(slot string) {
 	awaited, others := n.watches.interest(slot)
 	if awaited {
-		go n.poll(slot)
+		go n.poll(strings.Clone(slot))
 	}
 	for _, other := range others {
 		n.sendSlot(other, mesh.TagWake, slot)

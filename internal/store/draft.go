@@ -53,7 +53,7 @@ func (f *draft) runWrites(g *Group, writes []replica.RunWrite) {
 			f.writes(g, []replica.Write{w.Write()})
 			continue
 		}
-		hint := recent.Hint{Hash: recent.HashOf(w.Slot.Name())}
+		hint := recent.Hint{Hash: recent.HashOf(w.Slot.LentName())}
 		if g.encoded++; w.IsNew() {
 			w.Slot.DiskNote = g.head.Seq + uint64(g.encoded)
 		} else {

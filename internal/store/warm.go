@@ -153,7 +153,7 @@ func (f *draft) warm(updates []Update) (count int) {
 	}
 	for _, u := range updates[:count] {
 		for _, w := range u.Batch.InRuns {
-			prefetch.Start(unsafe.StringData(w.Slot.Name()), uintptr(w.Slot.Size()))
+			prefetch.Start(unsafe.StringData(w.Slot.LentName()), uintptr(w.Slot.Size()))
 		}
 	}
 	hints := make([]Hint, 0, warmWrites)

@@ -17,6 +17,7 @@ var ErrCold = errors.New("the record is not in memory")
 type Disk interface {
 	// Record returns the slot's record, or the zero Record if there is none.
 	// If in any doubt it must fail: an error is never taken for "no vote".
+	// The name may be a RunSlot.LentName.
 	Record(slot string) (paxos.Record, error)
 
 	// Summary describes the records held, for a call of Changes on another disk

@@ -228,7 +228,7 @@ func (c *twinCluster) both(n *twinNode, group int, event func(*replica.Replica))
 
 func (c *twinCluster) proposeRun(n *twinNode) {
 	var b replica.RunBuilder
-	b.Begin(replica.RunID{Home: n.id, Boot: n.boots, Number: uint64(c.ids)}, nil, 5, 0)
+	b.Begin(new(replica.Run), replica.RunID{Home: n.id, Boot: n.boots, Number: uint64(c.ids)}, nil, 5, 0)
 	for range 12 {
 		group, slot := c.random.IntN(twinGroups), c.slot()
 		id, p := c.proposal()

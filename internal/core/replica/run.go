@@ -3,6 +3,7 @@ package replica
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"strings"
 
 	"github.com/verdict-project/verdict/internal/core/byslot"
@@ -34,6 +35,10 @@ type RunID struct {
 }
 
 // Run is a run, as its home has made it or another node has read it.
+//
+// Its owner may erase it, and use its memory and its text for another, once no replica points to any of its slots. A replica
+// points to a slot that has entered it until EndFlush has followed the RunWrite that decides it, or until a read is among
+// RunEffects.Answered. For a slot that leaves its run before then there is no such time. Whatever outlasts a slot is a copy.
 type Run struct {
 	runHead
 	// Slots never move, and only their DiskNotes change, so replicas under different locks may point to them.
@@ -43,8 +48,8 @@ type Run struct {
 // runHead is what the slots of a run share.
 type runHead struct {
 	ID RunID
-	// HomeNote is for the node that makes the run, which may note there what it needs to answer the requests.
-	HomeNote any
+	// note is for the run's owner, which may keep there what it needs to answer the requests.
+	note any
 	// requests has one for each slot at the home, and is nil elsewhere. That of a read has only an id.
 	requests []proposer
 }
@@ -77,8 +82,8 @@ const readMark = 0x7f
 // Run returns the id of the slot's run.
 func (s *RunSlot) Run() RunID { return s.run.ID }
 
-// HomeNote returns that of the slot's run.
-func (s *RunSlot) HomeNote() any { return s.run.HomeNote }
+// Note returns the one with which the slot's run was begun or decoded.
+func (s *RunSlot) Note() any { return s.run.note }
 
 // Index returns the slot's place in its run.
 func (s *RunSlot) Index() int { return int(s.index) }
@@ -100,8 +105,11 @@ func (s *RunSlot) Stamp() uint64 { return s.stamp }
 // Turn returns that of the slot's ballot, and the home that it has made.
 func (s *RunSlot) Turn() (paxos.Turn, paxos.Seat) { return s.turn, s.seat }
 
-// Name returns the slot's name. It shares the memory of the whole run.
-func (s *RunSlot) Name() string { return s.text[s.nameAt:s.ballotAt] }
+// Name returns a copy of the slot's name.
+func (s *RunSlot) Name() string { return strings.Clone(s.LentName()) }
+
+// LentName returns the name without a copy. It is a part of the run's text, which will be overwritten, so nothing may keep it.
+func (s *RunSlot) LentName() string { return s.text[s.nameAt:s.ballotAt] }
 
 // Tag returns the byslot.Tag of the name.
 func (s *RunSlot) Tag() uint32 { return s.tag }
@@ -125,9 +133,9 @@ func (s *RunSlot) Answer() Answer {
 	return Answer{s.asked().id, Won, s.asked().proposal}
 }
 
-// Vote returns the record of a replica that has voted for the slot, which must not be a read.
+// Vote returns the record of a replica that has voted for the slot, which must not be a read. It shares no memory with the run.
 func (s *RunSlot) Vote() paxos.Record {
-	encoded := s.text[s.ballotAt:]
+	encoded := strings.Clone(s.text[s.ballotAt:])
 	r := wire.NewSharingReader([]byte(encoded), encoded)
 	ballot := paxos.ReadBallot(&r)
 	return paxos.Record{Promised: ballot, Voted: ballot, Proposal: paxos.ReadProposal(&r)}
@@ -173,18 +181,18 @@ func (e *Epoch) onlySeatOf(node NodeID) paxos.Seat {
 
 // RunBuilder makes a run at its home: see Replica.ProposeInRun and Replica.ReadInRun.
 type RunBuilder struct {
-	id          RunID
-	note        any
-	slots, size int
-	run         *Run
-	text        strings.Builder // the whole message
-	scratch     []byte
+	size    int
+	run     *Run
+	text    strings.Builder // the whole message
+	scratch []byte
 }
 
-// Begin starts a run with a HomeNote, and with room for so many slots, whose names and proposals take about size bytes. It costs
-// nothing until a slot joins.
-func (b *RunBuilder) Begin(id RunID, note any, slots, size int) {
-	b.run, b.id, b.note, b.slots, b.size = nil, id, note, min(slots, MaxRunSlots), size
+// Begin starts a run in one that has no slots. It has room for so many, whose names and proposals take about size bytes.
+func (b *RunBuilder) Begin(run *Run, id RunID, note any, slots, size int) {
+	slots = min(slots, MaxRunSlots)
+	*run = Run{runHead{id, note, slices.Grow(run.requests[:0], slots)[:slots]}, slices.Grow(run.Slots[:0], slots)}
+	b.run, b.size = run, size
+	b.text.Reset()
 }
 
 // Len returns the number of slots that have joined.
@@ -195,20 +203,18 @@ func (b *RunBuilder) Len() int {
 	return len(b.run.Slots)
 }
 
-func (b *RunBuilder) allocate() {
+func (b *RunBuilder) beginText() {
 	const envelope, perSlot = 24, 44
-	b.run = &Run{runHead{b.id, b.note, make([]proposer, b.slots)}, make([]RunSlot, 0, b.slots)}
-	b.text.Reset()
-	b.text.Grow(envelope + b.slots*perSlot + b.size)
-	b.scratch = b.id.append(append(b.scratch[:0], byte(Accept)))
+	b.text.Grow(envelope + len(b.run.requests)*perSlot + b.size)
+	b.scratch = b.run.ID.append(append(b.scratch[:0], byte(Accept)))
 	b.text.Write(b.scratch)
 }
 
 // add adds a slot of which the stamp, the tag, the seat and read are set. A proposal has a ballot, and a read has a boot id.
 // It returns nil if the run has no room.
 func (b *RunBuilder) add(group uint32, slot string, s RunSlot, ballot paxos.Ballot, asked *proposer) *RunSlot {
-	if b.run == nil {
-		b.allocate()
+	if b.text.Len() == 0 {
+		b.beginText()
 	}
 	slots := b.run.Slots
 	encoded := wire.AppendWord(wire.AppendUint(b.scratch[:0], uint64(group)), s.stamp)
@@ -221,7 +227,7 @@ func (b *RunBuilder) add(group uint32, slot string, s RunSlot, ballot paxos.Ball
 		s.proposalAt, s.homes, s.turn = uint16(len(encoded)-prefix), ballot.Homes, ballot.Turn
 		encoded = asked.proposal.Append(encoded)
 	}
-	if b.scratch = encoded; len(slots) == cap(slots) || len(encoded) > maxRunText || group > math.MaxUint16 {
+	if b.scratch = encoded; len(slots) == len(b.run.requests) || len(encoded) > maxRunText || group > math.MaxUint16 {
 		return nil
 	}
 	b.text.Write(encoded)
@@ -234,7 +240,7 @@ func (b *RunBuilder) add(group uint32, slot string, s RunSlot, ballot paxos.Ball
 // End returns the run and its message, or nil if no slot has joined it. The message is for the other nodes of its groups.
 func (b *RunBuilder) End() (run *Run, message string) {
 	run, message = b.run, b.text.String()
-	b.run, b.note = nil, nil
+	b.run = nil
 	if b.text.Reset(); run == nil || len(run.Slots) == 0 {
 		return nil, ""
 	}
@@ -251,13 +257,18 @@ func IsRun(message []byte) bool { return len(message) > 0 && Kind(message[0]) ==
 
 // DecodeRun decodes the message that RunBuilder.End returned. It copies the message once.
 func DecodeRun(from NodeID, message []byte) (*Run, error) {
+	run := new(Run)
+	return run, run.Decode(from, nil, message, string(message))
+}
+
+// Decode is DecodeRun into a run that has no slots. The text is a copy of the message, and must not change until the run is erased.
+func (run *Run) Decode(from NodeID, note any, message []byte, text string) error {
 	const usualSlotBytes = 100
-	text := string(message)
 	r := wire.NewSharingReader(message, text)
 	if Kind(r.Uint()) != Accept {
 		r.Fail()
 	}
-	run := &Run{runHead{ID: RunID{from, r.Word(), r.Uint()}}, make([]RunSlot, 0, min(1+r.Len()/usualSlotBytes, MaxRunSlots))}
+	*run = Run{runHead{ID: RunID{from, r.Word(), r.Uint()}, note: note}, slices.Grow(run.Slots[:0], min(1+r.Len()/usualSlotBytes, MaxRunSlots))}
 	at := func() int { return len(message) - r.Len() }
 	for r.Len() > 0 && len(run.Slots) < MaxRunSlots {
 		s := RunSlot{run: &run.runHead, index: uint8(len(run.Slots)), group: uint16(r.UpTo(math.MaxUint16)), stamp: r.Word()}
@@ -280,7 +291,14 @@ func DecodeRun(from NodeID, message []byte) (*Run, error) {
 	if len(run.Slots) == 0 {
 		r.Fail()
 	}
-	return run, r.Finish()
+	return r.Finish()
+}
+
+// Erase leaves the run without slots, and keeps their memory. A slot that is still used then has no name and no run.
+func (run *Run) Erase() {
+	clear(run.requests[:min(len(run.requests), len(run.Slots))])
+	clear(run.Slots)
+	*run = Run{runHead{requests: run.requests[:0]}, run.Slots[:0]}
 }
 
 // SlotSet is a set of places in a run.

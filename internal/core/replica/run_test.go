@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"unsafe"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -12,7 +13,7 @@ import (
 // runOf has the first replica of a formed group propose a value for each of its slots among some names, as one run.
 func runOf(t testing.TB, names int, value string) (*replica.Run, []byte) {
 	var b replica.RunBuilder
-	b.Begin(replica.RunID{Home: 1, Boot: 7, Number: 300}, nil, names, 0)
+	b.Begin(new(replica.Run), replica.RunID{Home: 1, Boot: 7, Number: 300}, nil, names, 0)
 	home := formGroup(t).members[0]
 	for i := range names {
 		home.ProposeInRun(&b, uint32(i), replica.WithTLS, replica.RequestID(i+1), fmt.Sprint("batch/", i), paxos.Proposal{Key: "k", Value: value})
@@ -23,7 +24,7 @@ func runOf(t testing.TB, names int, value string) (*replica.Run, []byte) {
 
 func runOfReads(t testing.TB) (*replica.Run, []byte) {
 	var b replica.RunBuilder
-	b.Begin(replica.RunID{Home: 2, Boot: 7, Number: 300}, nil, 2, 0)
+	b.Begin(new(replica.Run), replica.RunID{Home: 2, Boot: 7, Number: 300}, nil, 2, 0)
 	reader := formGroup(t).members[1]
 	reader.ReadInRun(&b, 3, 200, "x")
 	reader.ReadInRun(&b, 4, 201, "y")
@@ -46,6 +47,31 @@ func TestAFullRunAndItsBitsSurviveTheWire(t *testing.T) {
 		bits, err := replica.DecodeRunBits(2, 1, votes[0].Append(nil))
 		if slots := sent.Select(nil, bits.Slots); err != nil || bits.Run != sent.ID || len(slots) != 1 || slots[0] != want {
 			t.Fatalf("the vote for slot %d arrived as %+v: %v", i, bits, err)
+		}
+	}
+}
+
+func TestWhatAReplicaKeepsOfASlotThatHasLeftOutlastsItsRun(t *testing.T) {
+	sent, message := runOf(t, 20, "v")
+	follower, run := formGroup(t).members[1], new(replica.Run)
+	if err := run.Decode(1, nil, message, unsafe.String(&message[0], len(message))); err != nil {
+		t.Fatal(err)
+	}
+	for i := range run.Slots {
+		if !follower.ReceiveInRun(replica.Accept, 1, &run.Slots[i]) {
+			t.Fatalf("slot %d did not enter", i)
+		}
+	}
+	follower.LeaveRuns()
+	run.Erase()
+	clear(message)
+	writes := follower.BeginFlush().Writes
+	if len(writes) != len(sent.Slots) {
+		t.Fatalf("%d slots have %d writes", len(sent.Slots), len(writes))
+	}
+	for i, w := range writes {
+		if s := &sent.Slots[i]; w.Slot != s.Name() || w.Now != s.Vote() {
+			t.Errorf("the vote for %s is written as %+v", s.Name(), w)
 		}
 	}
 }

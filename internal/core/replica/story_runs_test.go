@@ -23,7 +23,7 @@ func (g *group) proposeInRun(i int, value string) {
 	var b replica.RunBuilder
 	m := &g.members[i]
 	g.requests++
-	b.Begin(replica.RunID{Home: replica.NodeID(i + 1), Boot: m.boots, Number: uint64(g.requests)}, nil, 1, 0)
+	b.Begin(new(replica.Run), replica.RunID{Home: replica.NodeID(i + 1), Boot: m.boots, Number: uint64(g.requests)}, nil, 1, 0)
 	if !m.ProposeInRun(&b, 0, replica.WithTLS, g.requests, slot, paxos.Proposal{Key: "key of " + value, Value: value}) {
 		fmt.Fprintln(&g.transcript, "it cannot go in a run")
 		return

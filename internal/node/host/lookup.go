@@ -1,6 +1,7 @@
 package host
 
 import (
+	"strings"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/byslot"
@@ -65,7 +66,7 @@ func (m *memory) Record(slot string) (paxos.Record, error) {
 	if !ok {
 		return record, replica.ErrCold
 	}
-	m.last = replica.Entry{Slot: slot, Record: record}
+	m.last = replica.Entry{Slot: strings.Clone(slot), Record: record}
 	return record, nil
 }
 
@@ -99,7 +100,7 @@ func (m *memory) flushed(batch *replica.Batch) {
 		}
 	}
 	for _, w := range batch.InRuns {
-		if p := m.pins.Get(w.Slot.Name()); p != nil {
+		if p := m.pins.Get(w.Slot.LentName()); p != nil {
 			p.record, p.known = w.Write().Now, true
 		}
 	}

@@ -56,7 +56,7 @@ type Calls interface {
 	// Busy reports whether many calls are at work, and BusyWithin whether they have been lately.
 	Busy() bool
 	BusyWithin(while time.Duration) bool
-	// HearOfDecision is called with a group locked, and must not block.
+	// HearOfDecision is called with a group locked, and must not block. The name may be lent: see replica.RunSlot.LentName.
 	HearOfDecision(slot string)
 }
 

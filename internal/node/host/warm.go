@@ -15,7 +15,7 @@ import (
 const (
 	// Run is as many events as have room in the processor's nearest cache.
 	Run = 24
-	// leastRun is the fewest for which it pays to prefetch in the store.
+	// leastRun is the fewest for which it pays to prefetch records in the store.
 	leastRun = 2
 	// A Replica, a Shorthand and a byslot.Table begin with the fields that every event uses, which take about so many bytes.
 	replicaFront, shorthandFront, tableFront = 320, 16, 24
@@ -87,7 +87,7 @@ func (w *warmed) release() {
 func (w *warmed) warmNew(n int, name func(i int) string) {
 	hints := w.room[:0]
 	for i, g := range w.groups[:n] {
-		if w.hints[i] = nil; g != nil && n >= leastRun && name(i) != "" {
+		if w.hints[i] = nil; g != nil && name(i) != "" {
 			prefetch.ToWrite(g.memory, 1)
 			hints = append(hints, g.disk.Hint(name(i)))
 			w.hints[i] = &hints[len(hints)-1]
@@ -103,7 +103,7 @@ func (w *warmed) warmRun(h *host, kind replica.Kind, slots []*replica.RunSlot) {
 	}
 	w.used = max(w.used, len(slots))
 	if warmGroups(w.groups[:len(slots)]); kind == replica.Accept {
-		w.warmNew(len(slots), func(i int) string { return slots[i].Name() })
+		w.warmNew(len(slots), func(i int) string { return slots[i].LentName() })
 	}
 }
 
