@@ -18,7 +18,7 @@ With one node sharing its core with three busy loops, the Go client's p99 was fi
 Only the fifth was built (`paxos/turns.go`, `replica/standin.go`). An odd count passes a seat over. Counts are merged by their maximum, so two replicas that begin the same turn agree, and a replica that is put back learns them in its catch-up.
 A ballot takes 8 more bytes of memory, and 2 or 3 more on the disk once its seat has had a turn. Stored ballots encode as before. A single message with such a ballot writes it out, which takes about 20 bytes more.
 
-The limit is a slot whose first two seats are passed over: it belongs to the third. Callers who have lost a region go to the nearest replica, so the slots whose third seat is far away still take two phases.
+The limit was a slot whose first two seats are passed over: it belonged to the third, [until every seat could be a home](a-home-on-every-seat.md). Callers who have lost a region go to the nearest replica, so the slots whose third seat is far away still take two phases.
 
 ## When
 
