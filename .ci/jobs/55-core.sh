@@ -1,3 +1,4 @@
-# The heavy tests of the core, which are mostly searches. They need no real clock, and would starve the clusters of the job "heavy".
+# The heavy tests of the core and of the other packages that only compute, which are mostly searches.
 #: lane computing
-go test -tags heavy -timeout 50m ./internal/core/...
+#: needs rsync
+.ci/heavy computing -timeout 50m
