@@ -279,6 +279,7 @@ func (l *link) replace(conn stream.Caller) {
 	l.setState(conn, l.dialling)
 	l.pending, l.inFlight = map[uint64]*attempt{}, 0
 	l.waitRoom, l.room = waitRoom{}, 0
+	l.hearOfStarved(nil)
 	if poster, ok := conn.(*stream.Poster); ok {
 		l.room = poster.Room()
 	}

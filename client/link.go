@@ -223,6 +223,7 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 	if a == nil {
 		if aside, ok := reply.Notice(); ok {
 			l.hearNotice(aside)
+			l.hearOfStarved(reply.Starved())
 		}
 		return
 	}

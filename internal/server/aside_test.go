@@ -24,3 +24,16 @@ func TestAStreamIsToldOnceOfEachStepAsideAndBack(t *testing.T) {
 		t.Errorf("the client was told %+v", told)
 	}
 }
+
+func TestAStreamIsToldOnceOfEachChangeInWhoIsStarved(t *testing.T) {
+	var starved *[]string
+	n := notices{node: fixedAside(false), starved: func() *[]string { return starved }}
+	var told [][]string
+	one, two := &[]string{"a:1"}, &[]string{"a:1", "b:1"}
+	for _, starved = range []*[]string{nil, one, one, two, nil, nil} {
+		n.update(func(reply stream.Reply, _ int) { told = append(told, reply.Starved()) }, 7)
+	}
+	if !slices.EqualFunc(told, [][]string{*one, *two, nil}, slices.Equal) {
+		t.Errorf("the client was told %q", told)
+	}
+}

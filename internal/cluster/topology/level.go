@@ -22,6 +22,8 @@ const (
 	MarkerPartsLevel = 6
 	// DeepTurnLevel brought the turns by which a slot passes over more than two seats.
 	DeepTurnLevel = 6
+	// StarvedLevel brought the word that a node only votes, and how long each waits for its processor.
+	StarvedLevel = 6
 	// StandInLevel brought the turns by which a group passes over a seat, in headers, pages and ballots.
 	StandInLevel = 5
 	// ChainLevel brought the slots of chains, which an earlier node would send to other groups, and leave out of exports.

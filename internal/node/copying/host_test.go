@@ -42,6 +42,7 @@ type fakeHost struct {
 	groups        []*Group
 	busy, backlog bool
 	flushes       int64
+	starved       uint32
 }
 
 func (f *fakeHost) Map() *topology.Map               { return f.layout }
@@ -119,4 +120,5 @@ func loneVoter(t *testing.T) (g *Group, b, c paxos.Seat) {
 }
 
 func (*fakeHost) LacksRoomToLearn(uint32) bool { return false }
+func (f *fakeHost) IsStarved(id uint32) bool   { return id == f.starved }
 func (*fakeHost) MeasureRoom()                 {}

@@ -24,12 +24,15 @@ const (
 	// Each page of up to lightPage entries lets one more fetch be in flight, up to mostLight, until a larger page comes.
 	lightPage = 64
 	mostLight = 4
+	// A starved node rests for starvedRest times as long as a page has taken. It does not stop, since its copy may be the only other one.
+	starvedRest, longestStarvedRest = 9, 250 * time.Millisecond
 )
 
 // ration bounds the fetches of a node's voting replicas.
 type ration struct {
 	spareCores int           // the node's, beyond the first. Each adds a page in flight, and shortens the rest.
 	asked      atomic.Bool   // a request has come since the last look
+	starved    atomic.Bool   // the node is, as of the last tick
 	freed      chan struct{} // a fetch has ended while groups wait
 
 	mu      sync.Mutex
@@ -63,6 +66,9 @@ func (r *ration) allows(now time.Time, roundTrip time.Duration) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.out = slices.DeleteFunc(r.out, func(f *fetch) bool { return now.Sub(f.asked) > roundTrip+busyTick })
+	if r.starved.Load() {
+		return !now.Before(r.rested) && len(r.out) == 0
+	}
 	return idle || !now.Before(r.rested) && len(r.out) <= r.spareCores+r.light+int(roundTrip/pageWork)
 }
 
@@ -80,10 +86,11 @@ func (r *ration) end(f *fetch, entries int, now time.Time, roundTrip time.Durati
 	if r.light = min(r.light+1, mostLight); entries > lightPage {
 		r.light = 0
 	}
-	if len(r.line) == 0 {
+	if r.starved.Load() {
+		r.rested = now.Add(min(starvedRest*(now.Sub(f.asked)-roundTrip), longestStarvedRest))
+	} else if len(r.line) == 0 {
 		return // a group that is alone does not rest, since it may have to outrun all of the node's writes
-	}
-	if entries > lightPage {
+	} else if entries > lightPage {
 		r.rested = now.Add(min(now.Sub(f.asked)-roundTrip, longestRest) / time.Duration(1+r.spareCores))
 	}
 	select {

@@ -15,6 +15,8 @@ const (
 	// by one with each that is late. maxCredit full pages must fit the queue of a link.
 	firstCredit = 4
 	maxCredit   = 16
+	// briefCredit replaces it for the fetches of Group.isBrief.
+	briefCredit = 64
 	// latePage is how much longer than a round trip a page may take, and still be prompt.
 	latePage = 250 * time.Millisecond
 	// A stream is slow once its pages have been late for slowAfter, and until one is prompt or slowLasts has passed.

@@ -92,7 +92,7 @@ func TestANodeThatPausesIsSparedOnlyByThoseThatPauseLess(t *testing.T) {
 		if _, err := g.node.hearCondition([]byte{2, byte(prompt), milliseconds}); err != nil {
 			t.Fatal(err)
 		}
-		if got := g.host.canBeSpared(health{strained, 100 * time.Millisecond}); got != want {
+		if got := g.host.canBeSpared(health{condition: strained, paused: 100 * time.Millisecond}); got != want {
 			t.Errorf("beside a node with %d ms of pauses, it can be spared: %t", milliseconds, got)
 		}
 	}

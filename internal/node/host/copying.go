@@ -42,6 +42,7 @@ func (h *host) Map() *topology.Map                { return h.node.Map() }
 func (h *host) Go(task func())                    { h.tasks.Go(task) }
 func (h *host) Busy() bool                        { return h.node.cfg.Calls.Busy() }
 func (h *host) Abstains(node uint32) bool         { return h.node.replicas.Abstains(node) }
+func (h *host) IsStarved(node uint32) bool        { return h.node.replicas.IsStarved(node) }
 func (h *host) ClosedStore(node uint32) time.Time { return h.node.abstentions.of(node).closed }
 
 func (h *host) ClearsBacklog(while time.Duration) bool {

@@ -164,6 +164,7 @@ type host struct {
 	runs      openRuns
 	phases    phaseTimer
 	aside     atomic.Bool // see aside.go
+	starved   atomic.Bool // see starved.go
 	repair    *copying.Repair
 	probe     diskProbe
 	// records reads the disk for callers, and pages for copying. They are separate so that neither queues behind

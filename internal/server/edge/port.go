@@ -57,6 +57,8 @@ type Config struct {
 	BatchGap func() time.Duration
 	// Busy reports whether the node has no time for requests whose clients have probably left.
 	Busy func() bool
+	// Starved, unless nil, reports whether the node needs the little processor time that it gets for its votes.
+	Starved func() bool
 
 	// HTTP1 serves one request, and HTTP2 returns the handler of one connection.
 	HTTP1 func(*Conn, http.ResponseWriter, *http.Request)
@@ -101,6 +103,7 @@ func NewPort(listener net.Listener, cfg Config) *Port {
 		a.paceHandshakesFor(int(min(cfg.Cores, uint(process.Cores))))
 	}
 	a.http2, a.conns.refusals, a.conns.batchGap, a.conns.busy = cfg.HTTP2, cfg.Refusals, cfg.BatchGap, cfg.Busy
+	a.conns.handshakes.pools.starved, a.conns.handshakes.others.starved = cfg.Starved, cfg.Starved
 	a.conns.beginBatch, a.conns.rhythm = cfg.BeginBatch, cfg.Rhythm
 	return &Port{a, newHTTP1Server(cfg.Log, cfg.HTTP1)}
 }

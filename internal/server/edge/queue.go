@@ -15,8 +15,9 @@ import (
 // addresses. So a crowd or a flood has one turn in any network that holds all of its addresses, however many those are.
 // Nothing is computed for a client that has gone.
 type handshakeQueue struct {
-	workers int    // how many handshakes may compute at once
-	pace    func() // returns when a worker may begin another
+	workers int         // how many handshakes may compute at once
+	pace    func()      // returns when a worker may begin another
+	starved func() bool // as in Config
 
 	mu      sync.Mutex
 	working int
@@ -78,6 +79,8 @@ const (
 	maxWaiting = 8192
 	// longestPause is how long a waiting hello can keep the node from accepting others.
 	longestPause = 3 * time.Second
+	// On a starved node a worker rests for starvedRest times as long as a handshake has taken, with its waits for the processor.
+	starvedRest, longestStarvedRest = 9, 250 * time.Millisecond
 )
 
 var (
@@ -186,8 +189,12 @@ func (q *handshakeQueue) work() {
 			h.turn <- errClientLeft
 			continue
 		}
+		began := time.Now()
 		h.turn <- nil
 		<-h.computed
+		if q.starved != nil && q.starved() {
+			time.Sleep(min(starvedRest*time.Since(began), longestStarvedRest) * time.Duration(q.workers))
+		}
 		q.pace()
 	}
 }

@@ -9,6 +9,7 @@ package stream
 
 import (
 	"math"
+	"strings"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -108,6 +109,15 @@ func Notice(aside bool, mapVersion uint32) Reply {
 
 // Notice reports whether the reply is one, and what it says.
 func (p Reply) Notice() (aside, ok bool) { return p.Outcome == Unavailable, p.ID == 0 }
+
+// WithStarved returns a notice that also names the other nodes which only vote, by their addresses. A client of release 0.4.0 ignores those.
+func (p Reply) WithStarved(addresses []string) Reply {
+	p.Value = strings.Join(addresses, " ")
+	return p
+}
+
+// Starved returns those of a notice.
+func (p Reply) Starved() []string { return strings.Fields(p.Value) }
 
 func (c Call) append(b []byte) []byte {
 	b = wire.AppendUint(b, c.ID)

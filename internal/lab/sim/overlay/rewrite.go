@@ -35,7 +35,7 @@ var productFolders, testingFolders = []string{"client", "internal"}, []string{"i
 var watched = []string{
 	"replica.Start", "Replica.BeginFlush", "Replica.EndFlush", "Message.encode", "withBit",
 	"host.startReplica", "newMemory", "Group.ReadPage", "Store.SetMeta", "openRollbackCounter", "admission.trade", "newGroup", "processMemoryIsShort",
-	"socket.Inspect", "node.newNode", "Table.count", "Table.Ingest", "Replica.EndIngest", "standIns.raise", "lateness.add", "Replica.NextTurn",
+	"socket.Inspect", "node.newNode", "Table.count", "Table.Ingest", "Replica.EndIngest", "standIns.raise", "lateness.add", "starvation.update", "Replica.NextTurn",
 }
 
 // Branch is a function's body, or a place that an if, a switch or a select leads to.

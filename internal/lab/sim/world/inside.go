@@ -89,6 +89,10 @@ func (w *world) watch(function string, args ...any) (onReturn func()) {
 		if w.setup.Fickle && (int(time.Since(w.origin)/(700*time.Millisecond))+m.number)%4 == 0 {
 			after = func() { *args[len(args)-1].(*bool) = true }
 		}
+	case "starvation.update": // a node that is slow has waited for its processor
+		if *argument[bool](args) {
+			*argument[time.Duration](args) = 20 * time.Millisecond
+		}
 	case "standIns.raise": // its result is how long calls have asked for a turn
 		if w.setup.Fickle {
 			after = func() { *args[len(args)-1].(*time.Duration) = time.Hour }

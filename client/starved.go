@@ -1,0 +1,41 @@
+package client
+
+import (
+	"slices"
+)
+
+// A starved node has hardly the time to vote, and every majority needs its vote. It could tell each client so, but the handshakes and
+// pings of a crowd would be too much already. So the other nodes say it, and the client then sends that node nothing, not even a dial.
+
+// hearOfStarved takes in the addresses that the link's node says are starved, in place of those that it said before.
+func (l *link) hearOfStarved(addresses []string) {
+	c := l.client
+	for _, address := range l.saysStarved {
+		if c.starved[address] = slices.DeleteFunc(c.starved[address], func(other *link) bool { return other == l }); len(c.starved[address]) == 0 {
+			delete(c.starved, address)
+		}
+	}
+	l.saysStarved = addresses
+	for _, address := range addresses {
+		if c.starved == nil {
+			c.starved = map[string][]*link{}
+		}
+		c.starved[address] = append(c.starved[address], l)
+		if other := c.links[address]; other != nil && other.dialling {
+			other.stopDial()
+		}
+	}
+}
+
+// isStarved reports whether a node says so that still answers.
+func (l *link) isStarved() bool {
+	return len(l.client.starved) > 0 && slices.ContainsFunc(l.client.starved[l.address], (*link).responds)
+}
+
+func (l *link) responds() bool { return l.connected() && l.muteFor() < maxHedgeDelay }
+
+// sparesStarved reports whether the call leaves starved nodes alone. It does unless it has found no other way.
+func (call *call) sparesStarved(replicas []*link) bool {
+	return len(call.client.starved) > 0 &&
+		(!call.stranded || slices.ContainsFunc(replicas, func(l *link) bool { return l.responds() && !l.isStarved() }))
+}

@@ -1,0 +1,68 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+func (s *simulation) saysStarved(node int, addresses ...string) {
+	s.nodes[node].conn.replies <- stream.Notice(false, s.layout.Version).WithStarved(addresses)
+}
+
+func TestAStarvedNodeIsLeftAloneForAsLongAsAnotherSaysSo(t *testing.T) {
+	for name, connected := range map[string]bool{"connected": true, "not connected": false} {
+		t.Run(name, func(t *testing.T) {
+			simulated(t, func(t *testing.T, s *simulation) {
+				s.set(down, 3, 4)
+				s.saysStarved(1, "0:1")
+				s.saysStarved(2, "0:1")
+				if !connected {
+					s.nodes[0].conn.Close()
+				}
+				s.offer(1000, 2*time.Second, forever).Wait()
+				s.saysStarved(2)
+				s.tallies()
+				calls := s.offer(1000, 15*time.Second, forever)
+				calls.Wait()
+				if got := s.tallies()[0]; got.dials+got.pings+len(got.served) > 0 || calls.answered != 15000 {
+					t.Errorf("it got %d dials, %d pings and %d of %d calls", got.dials, got.pings, len(got.served), calls.answered)
+				}
+				s.saysStarved(1)
+				if s.offer(1000, 2*time.Second, forever).Wait(); len(s.tallies()[0].served) == 0 {
+					t.Error("it gets no calls once it is well")
+				}
+			})
+		})
+	}
+}
+
+func TestAStarvedNodeIsAskedWhenThoseWhoSaidSoAreOutOfReach(t *testing.T) {
+	for name, fail := range map[string]func(*simulation){
+		"down":   func(s *simulation) { s.set(down, 1, 2) },
+		"frozen": func(s *simulation) { s.freeze(1, 2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulated(t, func(t *testing.T, s *simulation) {
+				s.set(down, 3, 4)
+				s.saysStarved(1, "0:1")
+				fail(s)
+				calls := s.offer(100, 5*time.Second, forever)
+				calls.Wait()
+				atMost(t, "the longest wait", calls.longest, 2*time.Second)
+			})
+		})
+	}
+}
+
+func TestTwoFrozenNodesStaySuspectsWhileAThirdIsAside(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.nodes[0].conn.replies <- stream.Notice(true, s.layout.Version)
+		s.freeze(3, 4)
+		s.offer(1000, time.Second/2, forever).Wait()
+		calls := s.offer(1000, time.Second, forever)
+		calls.Wait()
+		atMost(t, "the longest wait", calls.longest, 2*minHedgeDelay)
+	})
+}

@@ -1,0 +1,114 @@
+package host
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+)
+
+// hear has the replica's node take in what the holder of a seat says of itself.
+func (g *group) hear(t *testing.T, seat paxos.Seat, said health) {
+	if _, err := g.node.hearCondition(said.encode(g.replica.Holder(seat), topology.Level)); err != nil {
+		t.Fatal(err)
+	}
+	g.node.listStarved()
+}
+
+func (g *group) kill(seat paxos.Seat) {
+	g.fakeLinks().up = func(id uint32) bool { return id != g.replica.Holder(seat) }
+}
+
+func TestASlowNodeOnlyVotesIfItIsNeededAndAnotherIsMuchQuicker(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		thirdIsDown, want bool
+		other             health
+		distance          time.Duration
+	}{
+		"beside a prompt survivor":       {true, true, health{}, 0},
+		"beside a busy survivor":         {true, true, health{condition: strained, waits: ms}, 0},
+		"beside one that is as slow":     {true, false, health{condition: strained, waits: 8 * ms}, 0},
+		"beside one that is aside":       {true, false, health{condition: aside}, 0},
+		"beside one in another region":   {true, false, health{}, 80 * ms},
+		"in an overload with none dead ": {false, false, health{condition: strained}, 0},
+	} {
+		g, b, third := loneVoter(t)
+		if g.hear(t, b, c.other); c.thirdIsDown {
+			g.kill(third)
+		}
+		g.fakeLinks().roundTrip = func(uint32) time.Duration { return c.distance }
+		if got := new(starvation).update(g.host, true, 10*ms, time.Now()); got != c.want {
+			t.Errorf("%s, it is starved: %t", name, got)
+		}
+	}
+}
+
+func TestAStarvedNodeThatLooksWellComesBackOnlyWithAReason(t *testing.T) {
+	g, b, c := loneVoter(t)
+	g.kill(c)
+	var s starvation
+	now := time.Now()
+	for _, step := range []struct {
+		what  string
+		quiet time.Duration
+		home  health
+		want  bool
+	}{
+		{"the home has time to spare", 5 * starvedLasts, health{}, true},
+		{"it has long been well", starvedAtMost, health{}, false},
+		{"the home has just become busy", time.Second, health{condition: strained}, true},
+		{"the home is busy", starvedLasts, health{condition: strained}, false},
+		{"the home is slower than it was itself", nap, health{condition: strained, waits: 20 * time.Millisecond}, false},
+	} {
+		if g.hear(t, b, health{}); !s.update(g.host, true, 10*time.Millisecond, now) {
+			t.Fatal("it is not starved")
+		}
+		if g.hear(t, b, step.home); s.update(g.host, false, 0, now.Add(step.quiet)) != step.want {
+			t.Errorf("when %s, it stays starved: %t", step.what, !step.want)
+		}
+	}
+}
+
+func TestAColdNodeCanLeaveTheVotesToAStarvedOneButNotTheCalls(t *testing.T) {
+	g, b, c := loneVoter(t)
+	cold, starved := health{condition: strained, starved: true}, health{condition: aside, starved: true}
+	if g.hear(t, b, starved); !g.host.canBeSpared(cold) {
+		t.Error("it has to take calls beside a sound node")
+	}
+	if g.hear(t, c, starved); g.host.canBeSpared(cold) {
+		t.Error("it leaves nobody to take them")
+	}
+}
+
+func TestAStarvedSeatAndADeadOneArePassedOverTogetherAtTheFirstCall(t *testing.T) {
+	g, b, c := loneVoter(t)
+	g.kill(c)
+	slot := ""
+	for i := 0; slot == "" || g.replica.Order(slot)[0] != c; i++ {
+		slot = strconv.Itoa(i)
+	}
+	if g.noteProposal(slot, 0); *g.replica.Turns() != (paxos.Turns{}) {
+		t.Error("one call has moved a home, though nobody is starved")
+	}
+	g.hear(t, b, health{condition: aside, starved: true})
+	g.replica.NextTurn(g.replica.Seat(), true)
+	g.noteProposal(slot, 0)
+	if turns := g.replica.Turns(); !turns.PassedOver(b) || !turns.PassedOver(c) || turns.PassedOver(g.replica.Seat()) {
+		t.Errorf("the turns are %v", turns)
+	}
+	node, _ := g.node.Map().Node(g.replica.Holder(b))
+	if told := g.node.replicas.StarvedAddresses(); told == nil || !slices.Equal(*told, []string{node.Address}) {
+		t.Errorf("clients are told of %v", told)
+	}
+}
+
+func TestAConditionIsToldAsRelease040ReadsItUntilAllAreUpgraded(t *testing.T) {
+	said := health{condition: strained, paused: 50 * time.Millisecond, waits: time.Millisecond}
+	if got := said.encode(2, topology.StarvedLevel-1); !slices.Equal(got, []byte{2, byte(strained), 50}) {
+		t.Errorf("it is told as %v", got)
+	}
+}

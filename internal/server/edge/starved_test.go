@@ -1,0 +1,23 @@
+package edge
+
+import (
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAStarvedNodeSpendsATenthOfItsTimeOnHandshakes(t *testing.T) {
+	for starved, want := range map[bool]int64{false: 100, true: 10} {
+		synctest.Test(t, func(t *testing.T) {
+			set := oneCore(newConnSet(slog.New(slog.DiscardHandler)), 1)
+			set.handshakes.others.starved = func() bool { return starved }
+			c := (&crowd{dials: 120, accepted: true, offer: []string{"h2"}, set: set}).arrive()
+			if time.Sleep(99500 * time.Microsecond); c.served.Load() != want {
+				t.Errorf("with starved=%t it began %d handshakes in 100 ms", starved, c.served.Load())
+			}
+			<-c.gone
+			time.Sleep(time.Second) // for the worker's last rest
+		})
+	}
+}
