@@ -39,7 +39,7 @@ func (call *call) backOff() {
 		c.turnGap = retryInterval
 		c.planTurn(retryInterval)
 	}
-	call.backedOff, b.calls = true, append(b.calls, call)
+	call.backedOff, call.listed, b.calls = true, true, append(b.calls, call)
 	call.stranded = call.stranded || call.inFlight() == 0
 }
 

@@ -48,6 +48,9 @@ type call struct {
 	cause  error     // the latest failure
 	doubts int       // of a Request: the attempts that were sent, and may yet take effect
 
+	listed   bool // in a backoff or among a queue's newest, either of which may keep it after its end
+	reusable bool // nothing but its caller points to it any more: see reuse.go
+
 	ended bool
 	reply stream.Reply
 	err   error
@@ -80,6 +83,9 @@ type attempt struct {
 	excusedUntil time.Time
 	arriving     bool
 
+	watchedIn      *watchList // nil unless it is in one
+	earlier, later *attempt   // there
+
 	handle func(reply stream.Reply, took time.Duration) // in place of a call, for the client's own requests
 }
 
@@ -95,17 +101,20 @@ type signal chan struct{}
 // ask sends the request to one node after another, until one answers or ctx ends. If limited is set, DefaultTimeout
 // stands in for a deadline that ctx lacks. The reply's outcome is Won, Decided or Undecided.
 func (c *lane) ask(ctx context.Context, request stream.Call, limited bool) (stream.Reply, error) {
-	call := c.run(ctx, request, limited)
+	call := c.newCall(request)
+	defer call.release()
+	call.run(ctx, limited)
 	return call.reply, call.err
 }
 
-// run is ask, but returns the whole call once it has ended.
-func (c *lane) run(ctx context.Context, request stream.Call, limited bool) *call {
+// run is ask for a new call, and returns once that has ended.
+func (call *call) run(ctx context.Context, limited bool) {
 	if err := ctx.Err(); err != nil {
-		return &call{err: because(ErrUnavailable, err)}
+		call.err = because(ErrUnavailable, err)
+		return
 	}
-	request.Trace = traceOf(ctx)
-	call := &call{client: c, request: request, done: c.signals.Get().(signal)}
+	c := call.client
+	call.request.Trace = traceOf(ctx)
 	call.deadline, _ = ctx.Deadline()
 	call.limited = limited && call.deadline.IsZero()
 	grace, _ := ctx.(stream.Grace)
@@ -122,9 +131,8 @@ func (c *lane) run(ctx context.Context, request stream.Call, limited bool) *call
 		}
 		c.unlock()
 		<-call.done
+		call.reusable = false // the grace's timer may still have it
 	}
-	c.signals.Put(call.done)
-	return call
 }
 
 // metOutage reports whether the call has been stranded, or is now only with nodes that do not even answer a ping.
@@ -241,6 +249,7 @@ func (call *call) fail(a *attempt, cause error) {
 // answer ends the call with the reply to one of its attempts.
 func (call *call) answer(a *attempt, reply stream.Reply, now time.Time) {
 	a.call, call.client.answeredAt = nil, now
+	call.reusable = a == &call.first && !call.listed
 	if call.batch != nil { // also if the answer is an error, such as "retired"
 		call.batch.answeredAt = now
 	}

@@ -126,9 +126,6 @@ func (call *call) spread(chosen *link) *link {
 // noteWin updates the estimate of a win's unloaded latency. Of a long wait only the time since the last win counts, since the rest
 // may be a queue.
 func (l *link) noteWin(a *attempt, now time.Time) {
-	for len(l.watched) > 0 && l.watched[0].withdrawn() {
-		l.watched[0], l.watched = nil, l.watched[1:]
-	}
 	l.unloaded = min(max(l.unloaded, now.Sub(l.wonAt)), now.Sub(a.since))
 	l.wonAt, l.lastWon = now, max(l.lastWon, a.id)
 }
@@ -179,7 +176,7 @@ func (l *link) send(a *attempt) {
 		l.inFlight++
 	}
 	if a.immediate {
-		l.watched = append(l.watched, a)
+		l.watched.add(a)
 		l.watchFor(l.hedgeDelay)
 	} else {
 		l.waits++
@@ -236,6 +233,7 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 		a.call.doubts--
 	}
 	delete(l.pending, a.id)
+	a.unwatch()
 	l.quickest = min(l.quickest, now.Sub(a.since))
 	if a.inWindow() {
 		l.inFlight--
@@ -287,7 +285,7 @@ func overloaded(reply stream.Reply) error {
 // uploadTime returns how long the Requests in flight may take to cross a slow link, before which no ping gets through.
 func (l *link) uploadTime() time.Duration {
 	bytes := 0
-	for _, a := range l.watched {
+	for a := range l.watched.all {
 		if !a.withdrawn() && a.call.request.Web != nil {
 			bytes += len(a.call.request.Web.Body)
 		}
@@ -344,7 +342,9 @@ func (l *link) abandonBut(waits bool, cause error) {
 	for l.queue.len() > 0 {
 		attempts = append(attempts, heap.Pop(&l.queue.attempts).(*attempt))
 	}
-	l.watched = nil
+	for a := range l.watched.all {
+		a.unwatch()
+	}
 	for _, a := range attempts {
 		if !a.withdrawn() {
 			a.call.fail(a, cause)

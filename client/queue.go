@@ -41,7 +41,7 @@ func (q *queue) add(a *attempt, now time.Time) {
 		q.surge = q.surge || oldest.since.After(q.movingSince) && q.movedAt.After(oldest.since) && !oldest.call.stranded
 	}
 	if heap.Push(&q.attempts, a); q.surge && a == &a.call.first && a.call.batch == nil {
-		q.newest = append(q.newest, a)
+		q.newest, a.call.listed = append(q.newest, a), true
 	}
 }
 

@@ -36,8 +36,9 @@ func request[Answer any](ctx context.Context, l *lane, r *stream.Request, wait t
 	if r.Method == http.MethodGet {
 		kind = stream.Read
 	}
-	call := l.run(ctx, stream.Call{Kind: kind, Slot: r.Slot, Wait: wait, Web: r}, true)
-	switch {
+	call := l.newCall(stream.Call{Kind: kind, Slot: r.Slot, Wait: wait, Web: r})
+	defer call.release()
+	switch call.run(ctx, true); {
 	case call.err != nil:
 		return none, call.doubts > 0, call.err
 	case call.reply.Web.Refusal != nil:

@@ -53,21 +53,22 @@ func WithKey(key string) ProposeOption {
 //
 // It fails with [ErrSealed], [ErrRetired], [ErrInvalid], [ErrDenied], [ErrConflict], [ErrUnavailable] or an [UnknownOutcomeError].
 func (c *Client) Propose(ctx context.Context, slot string, value []byte, opts ...ProposeOption) (Decision, error) {
-	r := stream.Call{Kind: stream.Propose, Slot: slot, Value: string(value)}
+	call := c.lanes[plainLane].newCall(stream.Call{Kind: stream.Propose, Slot: slot, Value: string(value)})
+	defer call.release()
+	r := &call.request
 	for _, opt := range opts {
-		opt(&r)
+		opt(r)
 	}
 	if r.Key == "" {
 		r.Key = rand.Text()
 	}
-	if err := check(r); err != nil {
+	if err := check(*r); err != nil {
 		return Decision{}, because(ErrInvalid, err)
 	}
-	reply, err := c.lanes[plainLane].ask(ctx, r, true)
-	if err != nil {
-		return Decision{}, err
+	if call.run(ctx, true); call.err != nil {
+		return Decision{}, call.err
 	}
-	return Decision{Value: []byte(reply.Value), Won: reply.Outcome == stream.Won}, nil
+	return Decision{Value: []byte(call.reply.Value), Won: call.reply.Outcome == stream.Won}, nil
 }
 
 // Read returns a slot's decided value.
