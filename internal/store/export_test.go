@@ -12,10 +12,13 @@ import (
 	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/frame"
 	"github.com/verdict-project/verdict/internal/store/iblt"
+	"github.com/verdict-project/verdict/internal/store/recent"
 	"github.com/verdict-project/verdict/internal/store/runs"
 	"github.com/verdict-project/verdict/internal/store/salvage"
 	"github.com/verdict-project/verdict/internal/store/wal"
 )
+
+func init() { recent.Poison = true }
 
 // Shrink makes checkpoints, change logs and pages so short that a few writes overflow them.
 func (s *Store) Shrink() {
@@ -165,4 +168,14 @@ func (s *Store) EraseChangesAround(prefix string, meanwhile func()) error {
 	e := s.erasureOfChanges(&runs.Erasure{Within: []runs.Bounds{{From: prefix, To: prefix + "\xff"}}, Pause: func() {}})
 	meanwhile()
 	return s.changes.Erase(e)
+}
+
+// ChangedSlots returns the names in the change log, as a page reads them.
+func (g *Group) ChangedSlots() (slots []string) {
+	for _, changes := g.block(0); len(changes) > 0; _, changes = g.block(uint64(len(slots))) {
+		for _, c := range changes {
+			slots = append(slots, c.Slot)
+		}
+	}
+	return slots
 }

@@ -26,7 +26,7 @@ func (g *Group) Record(slot string) (record paxos.Record, err error) {
 }
 
 // Recall returns the slot's record if that takes no read of the disk, and otherwise false. It never waits for the disk,
-// and allocates nothing. It covers the two cases on the path of a decision: a slot that was written a moment ago, and
+// and seldom allocates. It covers the two cases on the path of a decision: a slot that was written a moment ago, and
 // one that was never written, which the tables' filters rule out.
 func (g *Group) Recall(slot string) (record paxos.Record, known bool) {
 	return (&Hint{group: g, slot: slot, hash: recent.HashOf(slot)}).Recall()
@@ -167,7 +167,11 @@ func (g *Group) iterate(from string, read func(*records) error) error {
 	g.mu.Lock()
 	r := &records{head: g.head, count: g.count, digest: g.settle().Digest, tookTable: true}
 	r.cuts, r.deleted, r.hidden = g.cuts, g.deleted, g.markers.Retired()
+	g.young.Pin()
+	defer g.young.Unpin()
 	if r.recent[0] = g.young.AppendHeld(nil, from); g.frozen != nil {
+		g.older.Pin()
+		defer g.older.Unpin()
 		r.recent[1] = g.older.AppendHeld(nil, from)
 	}
 	view := g.store.tables.View()

@@ -314,10 +314,13 @@ type Writer struct {
 // changeBufferBytes is about how much of the file is written at once.
 const changeBufferBytes = 256 << 10
 
+// spareBuffers have each held a Writer's buffer.
+var spareBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // NewWriter begins a file that is named for a commit and its token.
 func (l *Log) NewWriter(commit, token uint64) *Writer {
 	name := fmt.Sprintf("%d-%016x%s", commit, token, Suffix)
-	return &Writer{log: l, File: &File{name: name, written: time.Now()}}
+	return &Writer{log: l, File: &File{name: name, written: time.Now()}, buffer: *spareBuffers.Get().(*[]byte)}
 }
 
 // AddBlock writes a group's next count changes, which follow base. It must be given the groups in order.
@@ -356,6 +359,10 @@ func (w *Writer) flush() error {
 
 // Finish syncs the file, if it has any changes.
 func (w *Writer) Finish() error {
+	defer func() {
+		spareBuffers.Put(new(w.buffer[:0]))
+		w.buffer = nil
+	}()
 	if w.File.changes == 0 {
 		return nil
 	}

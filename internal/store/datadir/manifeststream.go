@@ -13,6 +13,7 @@ type Manifest struct {
 	Size int // of what has been encoded
 
 	unread       bytes.Buffer
+	piece        []byte // scratch
 	checksum     *xxhash.Digest
 	next, groups int
 	appendGroup  func(b []byte, i int) []byte
@@ -43,7 +44,8 @@ func (m *Manifest) Read(p []byte) (int, error) {
 	}
 	for ; m.unread.Len() < len(p) && m.next <= m.groups; m.next++ {
 		if m.next < m.groups {
-			m.add(m.appendGroup(m.unread.AvailableBuffer(), m.next))
+			m.piece = m.appendGroup(m.piece[:0], m.next)
+			m.add(m.piece)
 		} else {
 			m.add(wire.AppendWord(nil, m.checksum.Sum64()))
 		}

@@ -41,11 +41,15 @@ func (t *Table) stepAt(entry int) uint64 {
 func (t *Table) AddStep(before uint64) { t.steps = append(t.steps, step{len(t.entries), before}) }
 
 // Block returns a few changes around the one that follows seq, which must be here, and the point before the first of them.
+// They may be kept.
 func (t *Table) Block(seq uint64) (base changelog.Point, changes []changelog.Change) {
 	first := int(seq-t.base.Seq) / SumStep * SumStep
 	changes = make([]changelog.Change, min(SumStep, len(t.entries)-first))
 	for i := range changes {
-		t.readChange(first+i, 0, &changes[i])
+		c := &changes[i]
+		if t.readChange(first+i, 0, c); c.Slot != "" {
+			c.Slot = codec.TextOf(t.handOut(&t.entries[first+i], codec.BytesOf(c.Slot)))
+		}
 	}
 	return t.pointBefore(first), changes
 }

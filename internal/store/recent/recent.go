@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -30,16 +31,18 @@ type Table struct {
 	// The sums have taken in the decisions before summedDecisions, and every record before summedAll: see sums.go.
 	summedDecisions int
 
-	// chunks hold each slot and its record, as a frame has them. A group's records lie side by side, because memory is
-	// ten times as quick to read in order. Those bytes are never used again, so a record that refers to them may be kept.
-	tail   []byte // the used part of the last chunk
-	chunks [][]byte
+	tail   []byte  // the used part of the last chunk
+	chunks []chunk // see chunks.go
 
 	summedAll int
 	steps     []step // see changes.go
 	// expected is how many entries the group had before the last checkpoint, so that the table seldom has to grow.
 	expected int
 	spare    []uint64 // an earlier table's index, until this one has its own
+
+	spareChunks [][]byte // an earlier table's
+	copies      []byte   // see handOut
+	pins        atomic.Int32
 }
 
 // New returns an empty table for the changes after base.
@@ -91,7 +94,7 @@ func cutField(b []byte) (field, rest []byte) {
 
 // bytesOf returns an entry's slot and its stored record, which for a mark is the vote.
 func (t *Table) bytesOf(e *entry) (slot string, record []byte) {
-	name, rest := cutField(t.chunks[e.chunk][e.offset:])
+	name, rest := cutField(t.chunks[e.chunk].bytes[e.offset:])
 	record, _ = cutField(rest)
 	return codec.TextOf(name), record
 }
@@ -103,7 +106,7 @@ func (t *Table) StoredAt(i int) []byte {
 }
 
 func (t *Table) slotOf(e *entry) string {
-	name, _ := cutField(t.chunks[e.chunk][e.offset:])
+	name, _ := cutField(t.chunks[e.chunk].bytes[e.offset:])
 	return codec.TextOf(name)
 }
 
@@ -135,7 +138,7 @@ func (t *Table) lastAt(place uint64) int {
 	return i
 }
 
-// Get reads the slot's record, if it has one here. The record's strings are parts of a chunk.
+// Get reads the slot's record, if it has one here. The record may be kept.
 func (t *Table) Get(slot string, hash uint32, record *paxos.Record) bool {
 	i := t.Find(slot, hash)
 	if i < 0 {
@@ -143,7 +146,7 @@ func (t *Table) Get(slot string, hash uint32, record *paxos.Record) bool {
 	}
 	e := &t.entries[i]
 	_, b := t.bytesOf(e)
-	b = b[e.skip:]
+	b = t.handOut(e, b[e.skip:])
 	r := wire.NewSharingReader(b, codec.TextOf(b))
 	if e.skip > 0 {
 		*record = paxos.Decision(paxos.ReadProposal(&r))
@@ -223,12 +226,14 @@ func (t *Table) enter(e *entry, slot string, hash uint32) {
 	*at = uint64(hash)<<32 | uint64(len(t.entries))
 }
 
-// Recycle returns an empty table for the changes after base. It takes over t's entries and index if they are of about the right
+// Recycle returns an empty table for the changes after base. It takes over t's entries, index and chunks if they are of about the right
 // size, so t must not be used again.
 func (t *Table) Recycle(base changelog.Point, expected int) *Table {
 	next := &Table{base: base, expected: expected}
-	if expected <= cap(t.entries) && cap(t.entries) < 3*expected {
-		next.entries, next.spare = t.entries[:0], t.index
+	if free := t.freeChunks(); cap(t.entries) < 3*expected {
+		if next.spareChunks = free; expected <= cap(t.entries) {
+			next.entries, next.spare = t.entries[:0], t.index
+		}
 	}
 	return next
 }
@@ -287,7 +292,7 @@ func (h *Held) Encoded(scratch *[]byte) []byte {
 	return *scratch
 }
 
-// AppendHeld appends the records of the slots from some name on, in no order.
+// AppendHeld appends the records of the slots from some name on, in no order. They are valid until Recycle, or while the table is pinned.
 func (t *Table) AppendHeld(to []Held, from string) []Held {
 	for i := range t.entries {
 		if e := &t.entries[i]; e.traits&superseded == 0 {
@@ -297,17 +302,4 @@ func (t *Table) AppendHeld(to []Held, from string) []Held {
 		}
 	}
 	return to
-}
-
-// chunkBytes is the most that is allocated at once for small records. A string that is kept keeps its whole chunk.
-const chunkBytes = 16 << 10
-
-// keep copies an encoded slot and record, and returns their place.
-func (t *Table) keep(b []byte) (chunk uint32, offset uint16) {
-	if len(b) > cap(t.tail)-len(t.tail) || len(t.tail) > math.MaxUint16 {
-		t.tail = slices.Grow([]byte(nil), max(len(b), min(max(2*cap(t.tail), 16*t.expected), chunkBytes)))
-		t.chunks = append(t.chunks, t.tail[:cap(t.tail)])
-	}
-	t.tail = append(t.tail, b...)
-	return uint32(len(t.chunks) - 1), uint16(len(t.tail) - len(b))
 }

@@ -25,7 +25,7 @@ func (t *Table) Warm(hash uint32, depth int) bool {
 			if depth == 1 {
 				prefetch.Start(e, 1)
 			} else {
-				prefetch.Start(&t.chunks[e.chunk][e.offset], usualRecord)
+				prefetch.Start(&t.chunks[e.chunk].bytes[e.offset], usualRecord)
 			}
 			return depth == 1
 		}
@@ -35,7 +35,8 @@ func (t *Table) Warm(hash uint32, depth int) bool {
 
 // WarmAll prefetches the records of a table of the usual size.
 func (t *Table) WarmAll() {
-	for _, chunk := range t.chunks[:min(len(t.chunks), 8)] {
+	for i := range min(len(t.chunks), 8) {
+		chunk := t.chunks[i].bytes
 		prefetch.Start(unsafe.SliceData(chunk), uintptr(len(chunk)))
 	}
 }
@@ -45,7 +46,7 @@ func (t *Table) warmEntries(entries []entry) {
 	prefetch.Start(unsafe.SliceData(entries), uintptr(len(entries))*unsafe.Sizeof(entry{}))
 	for i := range entries {
 		if e := &entries[i]; e.traits&superseded == 0 {
-			prefetch.Start(&t.chunks[e.chunk][e.offset], usualRecord)
+			prefetch.Start(&t.chunks[e.chunk].bytes[e.offset], usualRecord)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package sums
 import (
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/verdict-project/verdict/internal/store/iblt"
 )
@@ -14,7 +15,13 @@ type Past struct {
 	undecided Names
 	edits     [][2]iblt.Digest
 	encoded   []byte
+	room      *encoding // of encoded, if that is from spareEncodings
 }
+
+type encoding [iblt.EncodedBytes + 64]byte // with a few undecided names
+
+// spareEncodings are for busy groups, each of which detaches at every checkpoint.
+var spareEncodings = sync.Pool{New: func() any { return new(encoding) }}
 
 // MaxEdits take less room than an encoding.
 const MaxEdits = 256
@@ -40,7 +47,8 @@ func (p *Past) Edited(was, now iblt.Digest) {
 // Detach copies the past, after which the sums may change in any way.
 func (p *Past) Detach() {
 	if p.present != nil {
-		p.encoded = p.Append(nil)
+		room := spareEncodings.Get().(*encoding)
+		*p = Past{encoded: p.Append(room[:0]), room: room}
 	}
 }
 
@@ -48,7 +56,10 @@ func (p *Past) Detach() {
 func (p *Past) Append(b []byte) []byte {
 	defer func() { *p = Past{} }()
 	if p.present == nil {
-		return append(b, p.encoded...)
+		if b = append(b, p.encoded...); p.room != nil {
+			spareEncodings.Put(p.room)
+		}
+		return b
 	}
 	s := Sums{Digest: p.present.Digest, sketch: p.present.wholeSketch(), ripe: *p.present.setHash(), Undecided: p.undecided}
 	if len(p.edits) > 0 {
