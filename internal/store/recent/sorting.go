@@ -4,8 +4,10 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"github.com/verdict-project/verdict/internal/store/codec"
+	"github.com/verdict-project/verdict/internal/store/prefetch"
 )
 
 // Sorter puts a group's records in order of slot, for a checkpoint.
@@ -26,6 +28,8 @@ const (
 	fewNames, fewWords = 4, 12
 	// spendWords is how many words are moved between two calls of Spend.
 	spendWords = 4096
+	// ahead is how many records before its turn one is prefetched.
+	ahead = 6
 )
 
 // InOrder yields the records in order.
@@ -36,7 +40,11 @@ func (s *Sorter) InOrder(yield func(*Held) bool) {
 	}
 	s.spare = slices.Grow(s.spare[:0], len(s.words))
 	s.sort(s.words, 0)
-	for _, word := range s.words {
+	for i, word := range s.words {
+		if i+2*ahead < len(s.words) { // a pause may have emptied the cache
+			prefetch.Start(&s.Records[s.words[i+2*ahead]&s.mask], unsafe.Sizeof(Held{}))
+			prefetch.Start(unsafe.StringData(s.name(s.words[i+ahead])), usualRecord)
+		}
 		if !yield(&s.Records[word&s.mask]) {
 			return
 		}
