@@ -1,6 +1,10 @@
 package runs
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/verdict-project/verdict/internal/store/prefetch"
+)
 
 // bloom is a split block Bloom filter (Putze, Sanders and Singler, 2007). A slot's hash chooses one line of the
 // processor's cache, and one bit in each of the line's eight words. The slot passes if all eight are set.
@@ -26,10 +30,18 @@ func (b bloom) lineOf(hash uint64) *line {
 func bitsOf(hash uint64) uint64 { return hash * 0x9e3779b97f4a7c15 >> 16 }
 
 func (l *line) add(hash uint64) {
-	for at, bits := 0, bitsOf(hash); at < lineBytes; at, bits = at+8, bits>>6 {
-		l[at+int(bits>>3&7)] |= 1 << (bits & 7)
-	}
+	b := bitsOf(hash)
+	l.set(0, b)
+	l.set(8, b>>6)
+	l.set(16, b>>12)
+	l.set(24, b>>18)
+	l.set(32, b>>24)
+	l.set(40, b>>30)
+	l.set(48, b>>36)
+	l.set(56, b>>42)
 }
+
+func (l *line) set(at int, bit uint64) { order.PutUint64(l[at:], order.Uint64(l[at:])|1<<(bit&63)) }
 
 // passes is written out, since a branch would make the processor wait for the line.
 func (l *line) passes(hash uint64) bool {
@@ -42,12 +54,13 @@ func (l *line) passes(hash uint64) bool {
 
 // appendBloom appends the content of a filter block. Its number of lines is even, so that it can be halved.
 func appendBloom(to []byte, hashes []uint64, pause func()) []byte {
-	const pair, pauseSlots = 2 * lineBytes, 16 << 10
+	const pair, pauseSlots, ahead = 2 * lineBytes, 16 << 10, 16
 	size := (bloomBytes*len(hashes)/pair + 1) * pair
 	to = append(to, make([]byte, bloomPadding+size)...)
 	b := bloom(to[len(to)-size:])
 	for some := range slices.Chunk(hashes, pauseSlots) {
-		for _, hash := range some {
+		for i, hash := range some {
+			prefetch.Start(b.lineOf(some[min(i+ahead, len(some)-1)]), 1)
 			b.lineOf(hash).add(hash)
 		}
 		if len(some) == pauseSlots {

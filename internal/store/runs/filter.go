@@ -6,7 +6,6 @@ import (
 	"unsafe"
 
 	"github.com/FastFilter/xorfilter"
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/verdict-project/verdict/internal/store/prefetch"
@@ -46,14 +45,6 @@ const (
 	// narrowFiles is the least size of a run that has them, in tables. A smaller run saves too little memory.
 	narrowFiles = 4
 )
-
-// hash has a secret seed, so it is unrelated to the hash that chose the group, and no client can aim at a filter.
-func (s *Set) hash(group uint32, slot []byte) uint64 {
-	var d xxhash.Digest
-	d.ResetWithSeed(s.seed + uint64(group)*0x9e3779b97f4a7c15)
-	_, _ = d.Write(slot) // cannot fail
-	return d.Sum64()
-}
 
 func shardOf(hash uint64, shards int) uint64 {
 	shard, _ := bits.Mul64(hash, uint64(shards))
