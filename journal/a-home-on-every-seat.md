@@ -35,7 +35,7 @@ These are complete at five replicas, with two proposers and `--reticent --prompt
 
 | passed | turns | with | processor, s | |
 |--:|--:|---|--:|---|
-| 2 | 1 | runs | about 20 | in the plain ladder |
+| 2 | 1 | runs | 24 | in the plain ladder |
 | 3 | 2 | | 27 | in the plain ladder |
 | 2 | 2 | | 62 | in the whole ladder |
 | 3 | 1 | runs and a crash | 390 | run once |
