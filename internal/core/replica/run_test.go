@@ -76,6 +76,44 @@ func TestWhatAReplicaKeepsOfASlotThatHasLeftOutlastsItsRun(t *testing.T) {
 	}
 }
 
+func TestAThousandSlotsOfOneGroupAreEachFoundInTheirRuns(t *testing.T) {
+	group := formGroup(t)
+	home, follower := group.members[0], group.members[1]
+	var slots []*replica.RunSlot
+	for name := 0; len(slots) < 1000; {
+		var b replica.RunBuilder
+		b.Begin(new(replica.Run), replica.RunID{Home: 1, Number: uint64(name)}, nil, 100, 0)
+		for ; b.Len() < 100; name++ {
+			home.ProposeInRun(&b, 0, replica.WithTLS, replica.RequestID(name+1), fmt.Sprint("slot/", name), paxos.Proposal{Key: "k", Value: fmt.Sprint(name)})
+		}
+		_, message := b.End()
+		run, err := replica.DecodeRun(1, []byte(message))
+		if err != nil {
+			t.Fatal(err)
+		}
+		slots = run.Select(slots, replica.AllSlots)
+	}
+	for _, s := range slots {
+		if !follower.ReceiveInRun(replica.Accept, 1, s) || follower.ReceiveInRun(replica.Accept, 1, s) {
+			t.Fatalf("%s did not enter exactly once", s.Name())
+		}
+	}
+	for i, s := range slots { // a third are decided and flushed, a third leave, and the rest move up
+		if i%3 == 0 && !follower.ReceiveInRun(replica.Mark, 1, s) {
+			t.Fatalf("the mark of %s did not find it", s.Name())
+		} else if i%3 == 1 {
+			follower.LeaveRun(s.Name())
+		}
+	}
+	follower.BeginFlush()
+	follower.EndFlush()
+	for i, s := range slots {
+		if stays := i%3 == 2; follower.HasVoteInRun(s.Name()) != stays || follower.ReceiveInRun(replica.Mark, 1, s) != stays {
+			t.Errorf("slot %d, %s, should be in its run: %v", i, s.Name(), stays)
+		}
+	}
+}
+
 func TestAProposalThatIsTooLargeStaysOutOfARun(t *testing.T) {
 	if run, _ := runOf(t, 20, strings.Repeat("v", 64<<10)); run != nil {
 		t.Errorf("%d slots joined the run", len(run.Slots))

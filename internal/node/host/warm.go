@@ -18,7 +18,7 @@ const (
 	// leastRun is the fewest for which it pays to prefetch records in the store.
 	leastRun = 2
 	// A Replica, a Shorthand and a byslot.Table begin with the fields that every event uses, which take about so many bytes.
-	replicaFront, shorthandFront, tableFront = 320, 16, 24
+	replicaFront, shorthandFront, tableFront = 336, 16, 24
 	// A group has seldom more slots in runs, or writes of those in one flush, than take so many bytes.
 	slotsFront, writesFront = 192, 64
 )
@@ -32,6 +32,7 @@ func warmGroups(groups []*group) {
 		if g != nil {
 			prefetch.ToWrite(g.replica, replicaFront)
 			prefetch.ToWrite(g.runSlots.Load(), slotsFront)
+			prefetch.ToWrite(g.runKeys.Load(), 1)
 		}
 	}
 }
@@ -57,8 +58,9 @@ func warmWritten(groups []*group) {
 
 // noteRunMemory notes the addresses that those need. The group must be entered.
 func (g *group) noteRunMemory() {
-	if slots, writes := g.replica.RunMemory(); slots != g.runSlots.Load() || writes != g.runWrites.Load() {
+	if slots, keys, writes := g.replica.RunMemory(); slots != g.runSlots.Load() || keys != g.runKeys.Load() || writes != g.runWrites.Load() {
 		g.runSlots.Store(slots)
+		g.runKeys.Store(keys)
 		g.runWrites.Store(writes)
 	}
 }
