@@ -96,6 +96,10 @@ func (g *group) boundsToReach() (bounds []bound) {
 	when(g.StandIns > 0, fmt.Sprintf("%d turn(s) of stand-ins", g.StandIns), func(w *witness) bool {
 		return slices.ContainsFunc(w.nodes(), func(n *node) bool { return n.turnsKnown() >= g.StandIns })
 	})
+	passed := g.Passed + once(g.Proposers > 1)
+	when(g.Passed > 0, fmt.Sprintf("a ballot that passes over %d seat(s)", passed), func(w *witness) bool {
+		return slices.ContainsFunc(w.homeBallots, func(accept word) bool { return accept.ballot.Turn[passed-1]/8%2 == 1 })
+	})
 	when(g.Lost > 0, fmt.Sprintf("%d machine(s) declared lost", g.Lost), func(w *witness) bool {
 		return !slices.ContainsFunc(g.lostNodes(), func(id int) bool { return !knownAsLost(nodeID(id), w.nodes()) })
 	})
