@@ -46,7 +46,7 @@ func (rs *Replicas) AskAll(out *mesh.Batch, asks []Ask) {
 			if g.memory.hint = w.hints[i%Run]; !a.Propose && g.tells(a.Slot) {
 				runs.passOver(a)
 				g.ask(&a.Request, a.Ticket)
-			} else if !runs.add(g, a) {
+			} else if !runs.add(g, a) && !g.defers(a) {
 				g.take(out, &a.Request, a.Ticket)
 			}
 			g.memory.hint = nil

@@ -165,6 +165,7 @@ type host struct {
 	phases    phaseTimer
 	aside     atomic.Bool // see aside.go
 	starved   atomic.Bool // see starved.go
+	deferred  deferred
 	repair    *copying.Repair
 	probe     diskProbe
 	// records reads the disk for callers, and pages for copying. They are separate so that neither queues behind
@@ -208,7 +209,7 @@ func openHost(n *machine, m *metrics) (*host, error) {
 	h.disproved, n.gate.proof = n.gate.proof, ""
 	h.damaged = s.HasDamagedFiles()
 	h.flusher, h.runs.byID = newFlusher(h), map[replica.RunID]*openRun{}
-	h.runs.sweep.Expired = h.sweepRuns
+	h.runs.sweep.Expired, h.deferred.timer.Expired = h.sweepRuns, h.askDeferred
 	h.repair = copying.New(n.Mesh, h, h.flusher)
 	h.records = reading.NewPool(h.node.Outbox, h.metrics.readsRefused, recordReaders, recordPatience)
 	h.pages = reading.NewPool(h.node.Outbox, h.metrics.readsRefused, pageReaders, copying.PullTimeout)

@@ -31,28 +31,37 @@ const (
 
 // starvation is what a node remembers of being starved.
 type starvation struct {
-	waits  time.Duration // the peak of those of lateness, or 0 if it is not starved
-	slowAt time.Time
+	peak    time.Duration // of its waits, or 0 if it is not starved
+	slowAt  time.Time
+	soundAt time.Time // when its homes last waited less than that
 }
 
-// update takes in whether the node is slow now, and how long it waits for its processor. It reports whether the node is starved.
-func (s *starvation) update(h *host, isSlow bool, waits time.Duration, now time.Time) bool {
+// update takes in the node's lateness, and whether that makes it slow. It reports whether the node is starved.
+func (s *starvation) update(h *host, isSlow bool, waits, paused time.Duration, now time.Time) bool {
+	sound := health{condition: strained, waits: waits / soundFrom, paused: anyPauses}
+	if !isSlow && paused >= pausesFrom && waits >= slowFrom { // it is prompt between its pauses, and so may the others be
+		isSlow, sound.paused = true, paused/soundFrom
+	}
 	if isSlow {
 		s.slowAt = now
 	}
-	switch quiet := now.Sub(s.slowAt); {
-	case s.waits == 0:
-		if isSlow && waits >= slowFrom && h.node.Map().Level >= topology.StarvedLevel && h.isNeeded() && h.hasSoundHomes(strained, waits/soundFrom) {
-			s.waits = waits
+	if s.peak == 0 {
+		if isSlow && waits >= slowFrom && h.node.Map().Level >= topology.StarvedLevel && h.isNeeded() && h.hasHomes(sound) {
+			s.peak, s.soundAt = waits, now
 		}
-	case quiet >= starvedAtMost, !h.hasSoundHomes(strained, s.waits):
-		s.waits = 0
-	case quiet >= starvedLasts && !(h.isNeeded() && h.hasSoundHomes(prompt, s.waits)):
-		s.waits = 0
-	default:
-		s.waits = max(s.waits-s.waits/peakSpan, waits, slowFrom)
+		return s.peak > 0
 	}
-	return s.waits > 0
+	s.peak = max(s.peak-s.peak/peakSpan, waits, slowFrom)
+	if h.hasHomes(health{condition: strained, waits: s.peak, paused: anyPauses}) {
+		s.soundAt = now
+	} else if now.Sub(s.soundAt) >= slowLasts || !h.hasHomes(health{condition: strained, waits: time.Hour, paused: anyPauses}) {
+		s.peak = 0
+	}
+	if quiet := now.Sub(s.slowAt); quiet >= starvedAtMost ||
+		quiet >= starvedLasts && !(h.isNeeded() && h.hasHomes(health{condition: prompt, waits: s.peak, paused: anyPauses})) {
+		s.peak = 0
+	}
+	return s.peak > 0
 }
 
 // isNeeded reports whether a group of the node's lacks a voter, and cannot do without this one either. With all voters in reach,
@@ -64,14 +73,15 @@ func (h *host) isNeeded() bool {
 	return !h.inEveryGroup(isWhole) && !h.canBeSpared(health{condition: prompt, paused: anyPauses})
 }
 
-// hasSoundHomes reports whether each of the node's groups has another voter in no worse a condition, for which a call would wait no
-// longer. Distance counts, so that a little lateness does not send a region's calls to another.
-func (h *host) hasSoundHomes(worst condition, waits time.Duration) bool {
+// hasHomes reports whether each of the node's groups has another voter that is no worse in any respect. Distance counts as waiting, so
+// that a little lateness does not send a region's calls to another. Suspicion does not count, since this node reads its echoes late.
+func (h *host) hasHomes(worst health) bool {
 	n := h.node
 	return h.inEveryGroup(func(seats []topology.Seat) bool {
 		return slices.ContainsFunc(seats, func(s topology.Seat) bool {
 			said := n.conditions.of(s.Node)
-			return h.isOtherVoter(s.Node) && said.condition <= worst && said.waits+n.Links.RoundTrip(s.Node)/(2*soundFrom) <= waits
+			return s.Node != n.ID && n.Up(s.Node) && !n.replicas.Abstains(s.Node) && said.condition <= worst.condition &&
+				said.paused <= worst.paused && said.waits+n.Links.RoundTrip(s.Node)/(2*soundFrom) <= worst.waits
 		})
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/node/mesh"
 )
 
 // hear has the replica's node take in what the holder of a seat says of itself.
@@ -41,15 +42,46 @@ func TestASlowNodeOnlyVotesIfItIsNeededAndAnotherIsMuchQuicker(t *testing.T) {
 			g.kill(third)
 		}
 		g.fakeLinks().roundTrip = func(uint32) time.Duration { return c.distance }
-		if got := new(starvation).update(g.host, true, 10*ms, time.Now()); got != c.want {
+		if got := new(starvation).update(g.host, true, 10*ms, 0, time.Now()); got != c.want {
 			t.Errorf("%s, it is starved: %t", name, got)
 		}
+	}
+}
+
+func TestANodeThatKeepsStandingStillOnlyVotesIfAnotherDoesNot(t *testing.T) {
+	g, b, c := loneVoter(t)
+	g.kill(c)
+	for paused, want := range map[time.Duration]bool{0: true, time.Second: false} {
+		if g.hear(t, b, health{paused: paused}); new(starvation).update(g.host, false, 2*slowFrom, time.Second, time.Now()) != want {
+			t.Errorf("beside a node with %v of pauses, it is starved: %t", paused, !want)
+		}
+	}
+}
+
+func TestAStandInKeepsProposalsBackOnlyBesideAStarvedNodeAndOnlyForAMoment(t *testing.T) {
+	g, b, c := loneVoter(t)
+	g.host.deferred.timer.Expired = func(*mesh.Batch) {}
+	g.nextTurn(b)
+	g.nextTurn(c)
+	g.beginFlush()
+	g.endFlush()
+	ask := &Ask{Request: Request{Slot: "a", Propose: true}}
+	if g.defers(ask) {
+		t.Error("it keeps one back though nobody is starved")
+	}
+	g.hear(t, b, health{condition: aside, starved: true})
+	if g.standIns.turnedAt = time.Since(g.host.began); !g.defers(ask) || g.defers(&Ask{Request: Request{Slot: "a"}}) || len(g.host.deferred.asks) != 1 {
+		t.Errorf("of a proposal and a read it has kept back %v", g.host.deferred.asks)
+	}
+	if g.standIns.turnedAt -= longestDeferral; g.defers(ask) {
+		t.Error("it waits for the turn without end")
 	}
 }
 
 func TestAStarvedNodeThatLooksWellComesBackOnlyWithAReason(t *testing.T) {
 	g, b, c := loneVoter(t)
 	g.kill(c)
+	g.fakeLinks().suspects, g.fakeLinks().silent = func(uint32) bool { return true }, true // as behind a queue of its own
 	var s starvation
 	now := time.Now()
 	for _, step := range []struct {
@@ -62,12 +94,14 @@ func TestAStarvedNodeThatLooksWellComesBackOnlyWithAReason(t *testing.T) {
 		{"it has long been well", starvedAtMost, health{}, false},
 		{"the home has just become busy", time.Second, health{condition: strained}, true},
 		{"the home is busy", starvedLasts, health{condition: strained}, false},
-		{"the home is slower than it was itself", nap, health{condition: strained, waits: 20 * time.Millisecond}, false},
+		{"the home has a hiccup", nap, health{condition: strained, waits: 20 * time.Millisecond}, true},
+		{"the home is slower than it was itself", slowLasts, health{condition: strained, waits: 20 * time.Millisecond}, false},
+		{"the home has stepped aside", nap, health{condition: aside}, false},
 	} {
-		if g.hear(t, b, health{}); !s.update(g.host, true, 10*time.Millisecond, now) {
+		if g.hear(t, b, health{}); !s.update(g.host, true, 10*time.Millisecond, 0, now) {
 			t.Fatal("it is not starved")
 		}
-		if g.hear(t, b, step.home); s.update(g.host, false, 0, now.Add(step.quiet)) != step.want {
+		if g.hear(t, b, step.home); s.update(g.host, false, 0, 0, now.Add(step.quiet)) != step.want {
 			t.Errorf("when %s, it stays starved: %t", step.what, !step.want)
 		}
 	}
