@@ -13,12 +13,13 @@ import (
 // The readers are ordinary code, and may wait. But one that is about to must first leave the loop ([Conn.Leave]), as Read
 // does by itself. It then keeps the goroutine, and the loop goes on at once on a new one. So no connection holds up another.
 //
-// Waking up costs a node more than a request does. So a loop that is woken often sleeps for a tick after each round, and no packet
-// wakes it meanwhile. journal/quiet-connections.md has the measurements.
+// Waking up costs a node more than a request does. So a loop that is woken often begins a round once in a tick, and no packet
+// wakes it between them. journal/quiet-connections.md and journal/rounds-on-time.md have the measurements.
 type Loop struct {
 	endBatch func()
 	rhythm   *Rhythm // may be nil
 	poller   poller
+	alarm    *Alarm
 	runs     atomic.Int64 // goroutines that it has had
 
 	mu    sync.Mutex
@@ -37,7 +38,7 @@ type Loop struct {
 const (
 	// roundConns is how many connections are read for each pass through the run queue.
 	roundConns = 64
-	// Tick is the shortest sleep that an idle Go process can make.
+	// Tick is how far apart a loop's rounds begin, if it ticks. A proposal waits for three rounds.
 	Tick = time.Millisecond
 	// A loop ticks for as long as it has had tickingInputs in each tickingSpan.
 	tickingInputs = 150
@@ -45,11 +46,16 @@ const (
 )
 
 // NewLoop starts a loop, which calls endBatch after each round, and when a reader leaves. It may lead a rhythm, unless that is nil.
-// It returns nil unless this is Linux, and the process has a descriptor to spare.
+// It returns nil unless this is Linux, and the process has descriptors to spare.
 func NewLoop(endBatch func(), rhythm *Rhythm) *Loop {
 	now := time.Now()
 	l := &Loop{endBatch: endBatch, rhythm: rhythm, polled: now, counted: now}
 	if !l.poller.open() {
+		return nil
+	}
+	var err error
+	if l.alarm, err = NewAlarm(); err != nil {
+		l.poller.close()
 		return nil
 	}
 	go l.run()
@@ -57,7 +63,10 @@ func NewLoop(endBatch func(), rhythm *Rhythm) *Loop {
 }
 
 // Close ends a loop whose connections have all been closed.
-func (l *Loop) Close() { l.poller.close() }
+func (l *Loop) Close() {
+	l.poller.close()
+	l.alarm.Close()
+}
 
 // Behind returns how long the input of this round can have waited at most. It is for the readers.
 func (l *Loop) Behind(now time.Time) time.Duration { return now.Sub(l.emptied) }
@@ -89,7 +98,7 @@ func (l *Loop) run() {
 		clear(conns[:n])
 		if pause := l.endRound(); l.full {
 			runtime.Gosched()
-		} else if l.ticking {
+		} else if l.ticking && l.alarm.Sleep(pause) != nil {
 			time.Sleep(pause)
 		}
 	}
@@ -120,8 +129,12 @@ func (l *Loop) endRound() time.Duration {
 			return pause
 		}
 	}
-	return Tick
+	return pauseAfter(time.Since(l.polled))
 }
+
+// pauseAfter returns the rest of the tick after a round that took so long. But the pause is as long as the round, up to a whole
+// tick, so a node whose core is filling up makes fewer rounds, and cheaper ones for each request.
+func pauseAfter(round time.Duration) time.Duration { return max(Tick-round, min(round, Tick)) }
 
 // warm appends the connections that have these descriptors, and brings their footprints into the cache.
 func (l *Loop) warm(ready []int32, conns []*Conn) []*Conn {
