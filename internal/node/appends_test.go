@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/chain"
+	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 )
 
@@ -35,6 +37,35 @@ func TestAppendsOverLongLinksAreNotHedged(t *testing.T) {
 		}
 		if callers.Wait(); w.sum("verdict_chain_hedges_total") > before {
 			t.Error(w.sum("verdict_chain_hedges_total")-before, "appends went to a second node")
+		}
+	})
+}
+
+// The backlog takes over a second, which is longer than an append waits for a sequencer that answers nothing.
+func TestABacklogOfAppendsStaysWithItsSequencer(t *testing.T) {
+	heavy.Skip(t)
+	t.Parallel()
+	onLongWires(t, 5, 4, 10*time.Millisecond, func(t *testing.T, w *wired) {
+		const backlog, perSecond, seconds = 2500, 1000, 5
+		var calls sync.WaitGroup
+		var failed atomic.Int64
+		add := func(i int) {
+			ctx, cancel := context.WithTimeout(t.Context(), mesh.Deadline)
+			defer cancel()
+			if got, _ := w.members[i%5].Chains().Append(ctx, "invoices", chain.Append{Entry: chain.Entry{Key: fmt.Sprintf("%016d", i), Value: "v"}}); got.Outcome != chain.Appended {
+				failed.Add(1)
+			}
+		}
+		add(0)
+		time.Sleep(mesh.Deadline)
+		before := w.sum("verdict_chain_hedges_total")
+		for i := 1; i <= backlog+perSecond*seconds; i++ {
+			if calls.Go(func() { add(i) }); i > backlog {
+				time.Sleep(time.Second / perSecond)
+			}
+		}
+		if calls.Wait(); failed.Load() > 0 || w.sum("verdict_chain_hedges_total") > before {
+			t.Errorf("%d appends have failed, and %v went to a second node", failed.Load(), w.sum("verdict_chain_hedges_total")-before)
 		}
 	})
 }

@@ -41,7 +41,7 @@ var (
 
 // Append returns the append's answer, which is not Open. After an error it may still be carried out. The context needs a deadline.
 func (k *Keeper) Append(ctx context.Context, name string, a chain.Append) (chain.Answer, error) {
-	r := k.route(ctx, name, a, k.sequencers(name))
+	r := k.route(ctx, k.cfg.Mesh.ID, name, a, k.sequencers(name))
 	return r.Answer, r.err
 }
 
@@ -71,7 +71,7 @@ func (k *Keeper) brokeSince(id uint32, sent time.Time) bool {
 // sequencer would compete with the first for every batch, and on slow disks neither would be in time.
 func (k *Keeper) patience() time.Duration { return max(mesh.Patience, 16*k.cfg.PhaseTakes()) }
 
-func (k *Keeper) route(ctx context.Context, name string, a chain.Append, nodes []uint32) result {
+func (k *Keeper) route(ctx context.Context, from uint32, name string, a chain.Append, nodes []uint32) result {
 	size := int64(jobBytes + a.Size())
 	defer k.pendingBytes.Add(-size)
 	if k.pendingBytes.Add(size) > maxPendingBytes {
@@ -84,14 +84,16 @@ func (k *Keeper) route(ctx context.Context, name string, a chain.Append, nodes [
 	defer k.awaited.Delete(id)
 	look := time.NewTicker(lookGap)
 	defer look.Stop()
+	defer k.heed(name)()
 
 	var latest uint32
 	var sent time.Time // the latest copy
 	for copies, open, failure := 0, 0, errLate; ; {
-		if len(nodes) > 0 && (open == 0 || time.Since(sent) > k.patience() || k.isLate(latest) || k.brokeSince(latest, sent)) {
+		if len(nodes) > 0 && (open == 0 || k.isSlow(latest, name, sent) || k.isLate(latest) || k.brokeSince(latest, sent)) {
 			nodes = nodes[slices.IndexFunc(nodes, func(id uint32) bool { return !k.isLate(id) }):]
 			if latest, nodes, sent = nodes[0], nodes[1:], time.Now(); latest == k.cfg.Mesh.ID {
-				k.enqueue(name, &job{a, ctx, results})
+				k.enqueue(name, &job{a, from, ctx, results})
+				look.Stop() // no other node is left
 			} else {
 				deadline, _ := ctx.Deadline()
 				k.tell(latest, topicAppend, forward{k.cfg.Mesh.ID, id, copies == 0, max(time.Until(deadline), 0), name, a}.encode())
@@ -140,12 +142,12 @@ func (f forward) encode() []byte {
 	return wire.AppendUint(wire.AppendBool(b, f.Conditional), f.After)
 }
 
-func (k *Keeper) receiveAppend(message []byte) ([]byte, error) {
+func (k *Keeper) receiveAppend(message []byte) {
 	r := wire.NewReader(message)
 	f := forward{r.Uint32(), r.Word(), r.Bool(), time.Duration(r.Uint()), r.Text(),
 		chain.Append{Entry: chain.Entry{Key: r.Text(), Owner: r.Text(), Value: r.Text()}, Conditional: r.Bool(), After: r.Uint()}}
-	if err := r.Finish(); err != nil {
-		return nil, err
+	if r.Finish() != nil {
+		return
 	}
 	go func() {
 		<-k.cfg.Mesh.Started
@@ -155,20 +157,19 @@ func (k *Keeper) receiveAppend(message []byte) ([]byte, error) {
 		if all := k.sequencers(f.name); f.first && !slices.Contains(all, f.from) { // with two maps, it could go in a circle
 			nodes = all
 		}
-		got, failure := k.route(ctx, f.name, f.Append, nodes), ""
+		got, failure := k.route(ctx, f.from, f.name, f.Append, nodes), ""
 		if got.err != nil {
 			failure = got.err.Error()
 		}
 		k.tell(f.from, topicResult, wire.AppendString(wire.AppendUint(wire.AppendUint(wire.AppendWord(nil, f.id), uint64(got.Outcome)), got.Number), failure))
 	}()
-	return nil, nil
 }
 
-func (k *Keeper) receiveResult(message []byte) ([]byte, error) {
+func (k *Keeper) receiveResult(message []byte) {
 	r := wire.NewReader(message)
 	id, got, failure := r.Word(), result{Answer: chain.Answer{Outcome: chain.Outcome(r.UpTo(uint64(chain.Forgotten))), Number: r.Uint()}}, r.Text()
-	if err := r.Finish(); err != nil {
-		return nil, err
+	if r.Finish() != nil {
+		return
 	}
 	if i := slices.IndexFunc(known, func(err error) bool { return err.Error() == failure }); i >= 0 {
 		got.err = known[i]
@@ -176,7 +177,9 @@ func (k *Keeper) receiveResult(message []byte) ([]byte, error) {
 		got.err = errors.New(failure)
 	}
 	if results, waits := k.awaited.Load(id); waits {
-		results.(chan result) <- got // each copy has one result, for which there is room
+		select {
+		case results.(chan result) <- got: // each copy has one result, for which there is room
+		default:
+		}
 	}
-	return nil, nil
 }

@@ -13,6 +13,7 @@ const maxRound = 256
 // job is an append that waits for a round at this node.
 type job struct {
 	chain.Append
+	from uint32 // the node that waits for it
 	ctx  context.Context
 	done chan<- result // which has room
 }
@@ -34,6 +35,8 @@ func (k *Keeper) enqueue(name string, j *job) {
 
 // take returns the jobs of the next round, the oldest first. If there are none, the sequencer must end.
 func (k *Keeper) take(name string, left []*job) []*job {
+	var waiting []uint32
+	defer func() { k.reassure(waiting, name) }()
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	queue := slices.DeleteFunc(append(left, k.queues[name]...), func(j *job) bool { return j.ctx.Err() != nil })
@@ -43,6 +46,9 @@ func (k *Keeper) take(name string, left []*job) []*job {
 	}
 	if k.queues[name] = queue[count:]; count == 0 {
 		delete(k.queues, name)
+	}
+	if count < len(queue) {
+		waiting = k.senders(queue)
 	}
 	return queue[:count:count]
 }

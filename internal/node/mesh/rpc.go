@@ -42,7 +42,7 @@ type RPCHandler func(question []byte) ([]byte, error)
 type RPC struct {
 	mesh *Mesh
 
-	handlers sync.Map // topic -> RPCHandler or BulkHandler
+	handlers sync.Map // topic -> RPCHandler, BulkHandler or Listener
 	waiting  sync.Map // id -> chan response
 	places   sync.Map // placesKey -> chan struct{}
 }
@@ -79,6 +79,12 @@ type BulkHandler func(to, question []byte) ([]byte, error)
 
 // HandleBulk makes f the handler of a topic.
 func (rpc *RPC) HandleBulk(topic string, f BulkHandler) { rpc.handlers.Store(topic, f) }
+
+// A Listener takes what is told on a topic. It runs on the link's reader and must not block. So it needs no place, and no burst is dropped.
+type Listener func(message []byte)
+
+// Listen makes f the listener of a topic, which answers no question.
+func (rpc *RPC) Listen(topic string, f Listener) { rpc.handlers.Store(topic, f) }
 
 // spareBuffers are for large answers. A refill would otherwise have both its ends collect garbage every second.
 var spareBuffers sync.Pool
@@ -193,9 +199,13 @@ func (rpc *RPC) answer(topic string, question []byte) (body []byte, spare bool, 
 	if !known {
 		return nil, false, fmt.Errorf("it cannot answer for %q; it is starting, or runs an older release", topic)
 	}
-	if bulk, ok := f.(BulkHandler); ok {
-		body, err = bulk(spareBuffer(), question)
+	switch f := f.(type) {
+	case BulkHandler:
+		body, err = f(spareBuffer(), question)
 		return body, true, err
+	case Listener:
+		f(question)
+		return nil, false, nil
 	}
 	body, err = f.(RPCHandler)(question)
 	return body, false, err
@@ -210,6 +220,11 @@ func (rpc *RPC) Receive(from uint32, tag byte, r *wire.Reader) error {
 	}
 	if body = append(bufferFor(len(body)), body...); tag == TagRPCResponse {
 		rpc.deliver(id, text, body)
+		return nil
+	}
+	handler, _ := rpc.handlers.Load(text)
+	if listener, listens := handler.(Listener); listens {
+		listener(body)
 		return nil
 	}
 	places := rpc.placesOf(text, false)
