@@ -7,10 +7,10 @@
 **Cause.** Each call that ends in doubt owes a withdrawal, which cannot be paid while its group is stopped. At 64 MiB of debts the client claimed nothing more, for any name.
 And debts were tried in order, 64 at a time, so a new one for a sound group would have waited behind all of them.
 
-**Fix.** From 64 MiB on, the client first looks at the name. That needs sixteen of the seventeen slots that a claim reads, and leaves no debt. It claims only if the look is answered. New debts are tried first.
+**Fix.** From 64 MiB on, the client first looks at the name. That needs sixteen of the seventeen slots that a claim reads, and leaves no debt. It claims only if the look is answered. New debts are tried first. The Python, Node and Java clients had the same fault, and have the same fix.
 Accounts by group would not do: a name's slots lie in many groups, and a client behind the proxy has no map.
 
-**Test.** `TestTheDebtsOfAStoppedGroupLockOutNoOtherName`.
+**Test.** `TestTheDebtsOfAStoppedGroupLockOutNoOtherName`, and `TestTheDebtsOfSomeNamesLockOutNoOther` in the conformance suite.
 
 **Cost.** While the client owes that much, each call takes one more request.
 

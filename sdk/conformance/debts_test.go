@@ -1,11 +1,14 @@
 package conformance
 
 import (
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,6 +34,37 @@ func TestWithdrawalsAndResultsOutlastALongOutage(t *testing.T) {
 		network.reset()
 		other.once(name, 0, patience).result().is(t, "replayed", "receipt", "1")
 		other.once(unpaid, 0, patience).running(t, 2)
+	})
+}
+
+// A result that is denied becomes a debt at once, where one for a stopped group would take ten seconds.
+func TestTheDebtsOfSomeNamesLockOutNoOther(t *testing.T) {
+	const size, owed = 65_000, 64<<20/(65_000+2<<10) + 1
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, packages, func(t *testing.T, name string) {
+		f := c.startFront(t)
+		var claimed atomic.Bool
+		f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+			_, _ = io.Copy(io.Discard, r.Body)
+			switch {
+			case strings.HasSuffix(r.URL.Path, "stopped"):
+				claimed.CompareAndSwap(false, r.Method != http.MethodGet)
+				return refuse(503, "unavailable")(node, w, r)
+			case r.Method == http.MethodPost:
+				return answerWith(201, "application/json", `{"state":"claimed","fence":1,"run":"0.0123456789abcdef"}`)(node, w, r)
+			case strings.HasSuffix(r.URL.Path, "owed"):
+				return refuse(403, "forbidden")(node, w, r)
+			}
+			return false
+		})
+		d := c.driver(t, name, f.environment...)
+		for range owed {
+			d.once("owed", 0, patience).running(t, 1).end("return", strings.Repeat("x", size)).result().is(t, "NotRecorded")
+		}
+		d.once("sound", 0, patience).running(t, 1)
+		if d.once("stopped", 0, time.Second).result().is(t, "Unavailable"); claimed.Load() {
+			t.Error("it has claimed a name that could only add to its debts")
+		}
 	})
 }
 

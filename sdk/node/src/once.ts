@@ -164,6 +164,7 @@ export class Once {
     // Without an action it can replay a result, but must not claim.
     if (typeof this.action !== 'function') throw new InvalidError('the action must be a function, which is given the fence');
     const {cluster, claims, ends, heartbeat} = this.runs;
+    if (claims.owesMuch) await this.#look(0, 0);
     this.#token ||= drawKeys(1)[0]!;
     if (this.#lease) this.#heartbeat ??= heartbeat.hold(this.#lease); // before the claim, which may be old by the time it is answered
     const lease = this.#lease ? `${this.#lease}ms` : undefined;

@@ -4,7 +4,7 @@ import io.github.verdictproject.client.Node.Request;
 import io.github.verdictproject.client.VerdictException.Denied;
 import io.github.verdictproject.client.VerdictException.Unavailable;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 
 /**
  * A client's claims, from when they are sent until they are answered, and its debts. Only the client knows that a claim's action has
@@ -15,7 +15,8 @@ final class Claims {
   // A debt weighs its body's bytes and the overhead.
   private static final int OVERHEAD = 2 << 10;
   private static final int WINDOW = 128 << 10;
-  private static final long MAX_OWED = 64 << 20;
+  private static final long MUCH_OWED = 64 << 20;
+  private static final long MAX_OWED = 256 << 20;
   // Times are in milliseconds.
   private static final double TIMEOUT = 10_000; // of one try
   private static final double PAUSE = 1000; // after one that has failed
@@ -29,7 +30,7 @@ final class Claims {
   }
 
   private final Cluster cluster;
-  private final Queue<Debt> debts = new ArrayDeque<>();
+  private final Deque<Debt> debts = new ArrayDeque<>();
   private int open;
   private long owed; // in weight
   private int flying; // likewise
@@ -42,6 +43,11 @@ final class Claims {
   /** Says whether a request has got no answer, or was refused for a credential that may yet be renewed. */
   static boolean mayPassLater(Throwable error) {
     return error instanceof Unavailable || error instanceof Denied;
+  }
+
+  /** If so, a name is looked at before it is claimed. That leaves no debt, so a stopped group does not lock out other names. */
+  synchronized boolean owesMuch() {
+    return owed >= MUCH_OWED;
   }
 
   /** Takes note of a claim that is about to be sent. {@link #settle} must follow. */
@@ -64,7 +70,7 @@ final class Claims {
     var debt = new Debt(request, letGo);
     open++;
     owed += debt.weight();
-    debts.add(debt);
+    debts.addFirst(debt);
     pay();
   }
 
