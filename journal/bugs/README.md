@@ -4,6 +4,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 
 - [A hiccup had the losers of races refused](a-hiccup-refused-the-losers.md)
 - [A stopped group locked a client out of `once` for every name](a-stopped-group-locked-a-client-out.md)
+- [A backlog of appends never ended](a-backlog-of-appends-never-ended.md)
 - [A wide sketch bought a small page](a-wide-sketch-bought-a-small-page.md)
 - [Each page of a scan read the ended change logs again](each-page-read-the-ended-logs-again.md)
 - [A pause of three seconds changed an answer](a-pause-changed-an-answer.md)

@@ -1,0 +1,29 @@
+# Which tests a stall fails
+
+**The problem.** A run of CI failed in the scene `slow-reads`, just after its recorder had been held up for 0.3 s. That showed [a bug](bugs/a-hiccup-refused-the-losers.md). We then asked which other tests on a real clock such a stall would fail, and who causes the stalls.
+
+## The trial
+
+A script ran a job on eight cores, and stopped all its processes for 0.4 s about every 8 s. That is far more often than any run of CI has shown. Each was one run.
+
+| job | |
+|---|---|
+| `claims` | passed |
+| `long`: `test`, `test/links` and `internal/node` | passed |
+| `heavy` | one test was inconclusive, and `TestNoConfirmedDecisionIsLostInABlackout` failed |
+| `slow-reads` alone, twice, with a stall every 3 s | inconclusive, with no breach |
+
+The blackout failed with refusals that took 2.02 to 2.05 s, and 43 of those met no stall that the recorder had seen. A node refuses after 1.85 s at most, and the model's searches were running on the same cores.
+
+## Who causes them
+
+A thread that slept for 20 ms at a time was never 100 ms late, on a machine with a load of 40 to 80. A small flush took 0.16 s at most. So neither memory nor dirty pages stalled that machine.
+What did harm was a stall on cores that were already full. With six busy loops beside four scenes, `slow-reads` had 20 to 1,454 calls shed in each of four runs.
+
+Two jobs filled their own cores. `long` ran four scenes beside two other packages and their builds, and `heavy` ran the blackout beside up to seven other packages.
+
+## The change
+
+No test has changed. The heavy and long tests of `internal/lab/chaos` judge deadlines, so they are now the job `chaos-long`, in the lane of deadlines. The heavy tests that only compute have moved to the job `core`.
+
+We left the judge alone. It puts a breach in doubt only if a stall of over 250 ms explains it, and here it was right not to excuse three refusals that a bug had caused.
