@@ -161,6 +161,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [What can be deleted, and Pebble outside the server](what-can-be-deleted.md) | The server's packages build in half the time, and the source is no shorter | A source that grew by a sixth has much to delete. |
 | [Tests that can be believed](believable-tests.md) | 14 of 24 deliberate bugs had passed the tests; starving and repeating them found a panic in the store, and a dial that lost a page | Coverage will show what is untested. |
 | [A faster gate](faster-ci.md) | Planted bugs are hunted in their rungs, for a tenth of the cost; jobs run in lanes; proofs are reused by the hash of their inputs | The simulator's builds are its cost. |
+| [Which tests a stall fails](stalls-in-ci.md) | Tests that judge deadlines get cores of their own; nearly all others ride out 0.4 s | A stall by itself fails a scene. |
 | [One way to start a test's nodes](one-launcher.md) | Go's tests share one launcher, and the audit keeps its own | It will save 2,900 lines. |
 | [Small mismatches with specifications](small-mismatches.md) | Nine are mended, and three are deliberate | none recorded |
 

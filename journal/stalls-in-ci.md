@@ -17,7 +17,9 @@ The blackout failed with refusals that took 2.02 to 2.05 s, and 43 of those met 
 
 ## Who causes them
 
-A thread that slept for 20 ms at a time was never 100 ms late, on a machine with a load of 40 to 80. A small flush took 0.16 s at most. So neither memory nor dirty pages stalled that machine.
+A thread that slept for 20 ms at a time was never 100 ms late, on a machine with a load of 40 to 80. But in half an hour, a small flush took over 0.2 s at three moments, and 0.26 s at most, while 1.8 GB of other files were being written out.
+The recorder counts a slow flush as a stall, so the output of builds may well cause some. We did not make the runner write that out as it goes: most of it is deleted before it reaches the disk.
+
 What did harm was a stall on cores that were already full. With six busy loops beside four scenes, `slow-reads` had 20 to 1,454 calls shed in each of four runs.
 
 Two jobs filled their own cores. `long` ran four scenes beside two other packages and their builds, and `heavy` ran the blackout beside up to seven other packages.
