@@ -12,7 +12,7 @@
 //   - retry.go: when a round is tried again, and when it gives way to a rival, another replica's round for the same slot
 //   - lossy.go: rivals whose links keep stalling
 //   - aside.go, standins.go: when a node asks callers to go elsewhere, and when other seats become the homes of its slots
-//   - starved.go, deferred.go: a slow node whose vote is needed does nothing else
+//   - starved.go, crowding.go, deferred.go: a slow node whose vote is needed does nothing else
 //   - host.go, lookup.go: opening the store, and reading it without blocking a replica
 //   - copying.go, ingest.go: what package copying needs, to bring the replicas what they have missed
 //   - manymarkers.go: markers that do not fit a page
@@ -45,9 +45,10 @@ import (
 // Config is what the replicas need of the rest of their node.
 type Config struct {
 	Store     store.Options
-	TrustDisk bool                 // as in node.Config
-	Unstamped bool                 // likewise
-	Used      func() time.Duration // likewise
+	TrustDisk bool                      // as in node.Config
+	Unstamped bool                      // likewise
+	Used      func() time.Duration      // likewise
+	Idle      func() (idle, all uint64) // likewise
 	Calls     Calls
 	Metrics   prometheus.Registerer
 }

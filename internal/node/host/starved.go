@@ -7,7 +7,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
-// A node is starved if it keeps waiting for its processor while others of its groups are down, so that the majorities need its vote.
+// A node is starved if it keeps waiting for its processor while others of its groups are down or aside, so that the majorities need its vote.
 // Every decision then waits for it. A vote in a run takes a fraction of what a home, a comparison or a handshake takes, so the node
 // steps aside although it cannot be spared, and only votes:
 //
@@ -18,8 +18,11 @@ import (
 // Relieved of that work it may look well, so that is no reason to come back soon. journal/a-slow-node-only-votes.md has the measurements.
 
 const (
-	// A sound node waits for its processor at most 1/soundFrom as long as this one, and stays sound until it waits as long.
+	// A node that waits soundFrom times as long for its processor as another is clearly the slower. If that one is crowded, it takes
+	// twice as much to step aside, since the waits on a crowded machine vary widely.
 	soundFrom = 3
+	// unsoundFor is for how long its homes must have been no better, less the time that they were, for a starved node to come back.
+	unsoundFor = time.Second
 	// A node stays starved for starvedLasts after it was last slow. While it is needed and the homes have time to spare, it gains
 	// nothing by coming back, and waits for starvedAtMost.
 	starvedLasts, starvedAtMost = pauseSpan, time.Minute
@@ -31,57 +34,82 @@ const (
 
 // starvation is what a node remembers of being starved.
 type starvation struct {
-	peak    time.Duration // of its waits, or 0 if it is not starved
-	slowAt  time.Time
-	soundAt time.Time // when its homes last waited less than that
+	peak       time.Duration // of its waits, or 0 if it is not starved
+	slowAt, at time.Time
+	unsound    time.Duration // see unsoundFor
 }
 
-// update takes in the node's lateness, and whether that makes it slow. It reports whether the node is starved.
-func (s *starvation) update(h *host, isSlow bool, waits, paused time.Duration, now time.Time) bool {
-	sound := health{condition: strained, waits: waits / soundFrom, paused: anyPauses}
-	if !isSlow && paused >= pausesFrom && waits >= slowFrom { // it is prompt between its pauses, and so may the others be
-		isSlow, sound.paused = true, paused/soundFrom
-	}
-	if isSlow {
-		s.slowAt = now
-	}
-	if s.peak == 0 {
-		if isSlow && waits >= slowFrom && h.node.Map().Level >= topology.StarvedLevel && h.isNeeded() && h.hasHomes(sound) {
-			s.peak, s.soundAt = waits, now
+// update takes in the node's own health, and whether it is slow. It reports whether the node is starved.
+func (s *starvation) update(h *host, isSlow bool, own health, now time.Time) bool {
+	if s.peak > 0 {
+		if isSlow || own.crowded || own.paused >= pausesFrom {
+			s.slowAt = now
 		}
-		return s.peak > 0
+		if s.peak = max(s.peak-s.peak/peakSpan, own.waits, slowFrom); !s.lasts(h, own, now) {
+			s.peak = 0
+		}
+	} else if h.starves(isSlow, own) {
+		*s = starvation{peak: max(own.waits, slowFrom), slowAt: now}
 	}
-	s.peak = max(s.peak-s.peak/peakSpan, waits, slowFrom)
-	if h.hasHomes(health{condition: strained, waits: s.peak, paused: anyPauses}) {
-		s.soundAt = now
-	} else if now.Sub(s.soundAt) >= slowLasts || !h.hasHomes(health{condition: strained, waits: time.Hour, paused: anyPauses}) {
-		s.peak = 0
-	}
-	if quiet := now.Sub(s.slowAt); quiet >= starvedAtMost ||
-		quiet >= starvedLasts && !(h.isNeeded() && h.hasHomes(health{condition: prompt, waits: s.peak, paused: anyPauses})) {
-		s.peak = 0
-	}
+	s.at = now
 	return s.peak > 0
 }
 
-// isNeeded reports whether a group of the node's lacks a voter, and cannot do without this one either. With all voters in reach,
-// many slow ones are rather a plain overload, in which each has to carry its share.
+// starves reports whether a node that is not starved becomes so.
+func (h *host) starves(isSlow bool, own health) bool {
+	waitsLong := own.waits >= slowFrom
+	standsStill := waitsLong && own.paused >= pausesFrom
+	return (isSlow || standsStill) && h.node.Map().Level >= topology.StarvedLevel && h.isNeeded() && h.hasHomes(func(home health) bool {
+		switch {
+		case own.crowded && !home.crowded && home.waits <= own.waits:
+			return true
+		case !waitsLong || !isSlow && soundFrom*home.paused > own.paused: // the other may be prompt only between its own pauses
+			return false
+		}
+		return soundFrom*home.waits <= own.waits && (!home.crowded || 2*soundFrom*home.waits <= own.waits)
+	})
+}
+
+// lasts reports whether a node that is starved stays so.
+func (s *starvation) lasts(h *host, own health, now time.Time) bool {
+	isSound := func(home health) bool {
+		return soundFrom*home.waits <= s.peak || !home.crowded && (own.crowded || home.waits <= s.peak)
+	}
+	if h.hasHomes(isSound) {
+		s.unsound = max(s.unsound-now.Sub(s.at), 0)
+	} else if s.unsound += now.Sub(s.at); s.unsound >= unsoundFor || !h.hasHomes(func(health) bool { return true }) {
+		return false
+	}
+	quiet := now.Sub(s.slowAt)
+	return quiet < starvedLasts || quiet < starvedAtMost && h.isNeeded() && h.hasHomes(func(home health) bool { return home.condition == prompt })
+}
+
+// isNeeded reports whether a group of the node's has a voter that is out of reach or aside, and cannot do without this one too. While
+// all take calls, many slow ones are rather a plain overload, in which each has to carry its share.
 func (h *host) isNeeded() bool {
 	isWhole := func(seats []topology.Seat) bool {
-		return !slices.ContainsFunc(seats, func(s topology.Seat) bool { return s.Node != h.node.ID && !h.isOtherVoter(s.Node) })
+		return !slices.ContainsFunc(seats, func(s topology.Seat) bool { return h.isShunned(s.Node) })
 	}
 	return !h.inEveryGroup(isWhole) && !h.canBeSpared(health{condition: prompt, paused: anyPauses})
 }
 
-// hasHomes reports whether each of the node's groups has another voter that is no worse in any respect. Distance counts as waiting, so
+// isShunned reports whether a node is another one, which all callers pass by.
+func (h *host) isShunned(id uint32) bool {
+	return id != h.node.ID && (!h.isOtherVoter(id) || h.node.replicas.IsAside(id))
+}
+
+// hasHomes reports whether each of the node's groups has another voter that takes calls, and is good enough. Distance counts as waiting, so
 // that a little lateness does not send a region's calls to another. Suspicion does not count, since this node reads its echoes late.
-func (h *host) hasHomes(worst health) bool {
+func (h *host) hasHomes(willDo func(health) bool) bool {
 	n := h.node
 	return h.inEveryGroup(func(seats []topology.Seat) bool {
 		return slices.ContainsFunc(seats, func(s topology.Seat) bool {
+			if s.Node == n.ID || !n.Up(s.Node) || n.replicas.Abstains(s.Node) {
+				return false
+			}
 			said := n.conditions.of(s.Node)
-			return s.Node != n.ID && n.Up(s.Node) && !n.replicas.Abstains(s.Node) && said.condition <= worst.condition &&
-				said.paused <= worst.paused && said.waits+n.Links.RoundTrip(s.Node)/(2*soundFrom) <= worst.waits
+			said.waits += n.Links.RoundTrip(s.Node) / (2 * soundFrom)
+			return said.condition != aside && willDo(said)
 		})
 	})
 }

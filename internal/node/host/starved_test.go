@@ -42,8 +42,47 @@ func TestASlowNodeOnlyVotesIfItIsNeededAndAnotherIsMuchQuicker(t *testing.T) {
 			g.kill(third)
 		}
 		g.fakeLinks().roundTrip = func(uint32) time.Duration { return c.distance }
-		if got := new(starvation).update(g.host, true, 10*ms, 0, time.Now()); got != c.want {
+		if got := new(starvation).update(g.host, true, health{waits: 10 * ms}, time.Now()); got != c.want {
 			t.Errorf("%s, it is starved: %t", name, got)
+		}
+	}
+}
+
+func TestIdleCoresTellASoundNodeFromOneThatIsAsLate(t *testing.T) {
+	own := health{waits: 6 * time.Millisecond, crowded: true}
+	for crowded, want := range map[bool]bool{false: true, true: false} {
+		g, b, c := loneVoter(t)
+		g.hear(t, b, health{condition: strained, waits: 4 * time.Millisecond, crowded: crowded})
+		g.hear(t, c, health{condition: aside}) // it has just returned
+		s, now := new(starvation), time.Now()
+		if s.update(g.host, true, own, now) != want {
+			t.Errorf("beside a node with crowded=%t, it is starved: %t", crowded, !want)
+		}
+		g.hear(t, c, health{condition: strained, crowded: true, waits: own.waits})
+		if s.update(g.host, false, health{crowded: true}, now.Add(2*starvedAtMost)) != want {
+			t.Errorf("beside a node with crowded=%t, it stays starved while it looks prompt: %t", crowded, !want)
+		}
+	}
+}
+
+func TestANodeIsCrowdedOnlyIfOthersFillItsCores(t *testing.T) {
+	for name, c := range map[string]struct {
+		idle, all uint64 // in each span
+		used      float64
+		want      bool
+	}{
+		"busy loops": {0, 60, 0.25, true}, "idle cores": {10, 60, 0.25, false}, "its own work": {0, 60, 0.9, false}, "a system that does not say": {0, 0, 0, false},
+	} {
+		var cores crowding
+		for span, began := uint64(1), time.Now(); span < 4; span++ {
+			passed := time.Duration(span) * crowdingSpan
+			cores.update(&Config{
+				Idle: func() (uint64, uint64) { return span * c.idle, span * c.all },
+				Used: func() time.Duration { return time.Duration(4 * c.used * float64(passed)) },
+			}, 4, true, began.Add(passed))
+		}
+		if cores.spans > 0 != c.want {
+			t.Errorf("with %s it is crowded: %t", name, !c.want)
 		}
 	}
 }
@@ -52,7 +91,7 @@ func TestANodeThatKeepsStandingStillOnlyVotesIfAnotherDoesNot(t *testing.T) {
 	g, b, c := loneVoter(t)
 	g.kill(c)
 	for paused, want := range map[time.Duration]bool{0: true, time.Second: false} {
-		if g.hear(t, b, health{paused: paused}); new(starvation).update(g.host, false, 2*slowFrom, time.Second, time.Now()) != want {
+		if g.hear(t, b, health{paused: paused}); new(starvation).update(g.host, false, health{waits: 2 * slowFrom, paused: time.Second}, time.Now()) != want {
 			t.Errorf("beside a node with %v of pauses, it is starved: %t", paused, !want)
 		}
 	}
@@ -98,10 +137,10 @@ func TestAStarvedNodeThatLooksWellComesBackOnlyWithAReason(t *testing.T) {
 		{"the home is slower than it was itself", slowLasts, health{condition: strained, waits: 20 * time.Millisecond}, false},
 		{"the home has stepped aside", nap, health{condition: aside}, false},
 	} {
-		if g.hear(t, b, health{}); !s.update(g.host, true, 10*time.Millisecond, 0, now) {
+		if g.hear(t, b, health{}); !s.update(g.host, true, health{waits: 10 * time.Millisecond}, now) {
 			t.Fatal("it is not starved")
 		}
-		if g.hear(t, b, step.home); s.update(g.host, false, 0, 0, now.Add(step.quiet)) != step.want {
+		if g.hear(t, b, step.home); s.update(g.host, false, health{}, now.Add(step.quiet)) != step.want {
 			t.Errorf("when %s, it stays starved: %t", step.what, !step.want)
 		}
 	}

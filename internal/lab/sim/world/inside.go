@@ -91,7 +91,8 @@ func (w *world) watch(function string, args ...any) (onReturn func()) {
 		}
 	case "starvation.update": // a node that is slow has waited for its processor
 		if *argument[bool](args) {
-			*argument[time.Duration](args) = 20 * time.Millisecond
+			own := reflect.ValueOf(args[3]).Elem()
+			*(*time.Duration)(own.FieldByName("waits").Addr().UnsafePointer()) = 20 * time.Millisecond
 		}
 	case "standIns.raise": // its result is how long calls have asked for a turn
 		if w.setup.Fickle {

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package process
+
+// Idle is known only on Linux.
+func Idle() (idle, all uint64) { return 0, 0 }
