@@ -4,10 +4,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 )
 
-// Beside a starved node, a stand-in that has yet to earn its turn keeps new proposals back for a moment. In two phases and single
+// While a majority needs a starved node, a stand-in that has yet to earn its turn keeps new proposals back for a moment. In two phases and single
 // messages they would be more than that node can follow, and the copy that earns the turn would queue behind them.
 
 const (
@@ -28,7 +29,7 @@ func (g *group) defers(a *Ask) bool {
 		return false
 	}
 	order := g.replica.Order(a.Slot)
-	if home, _ := g.replica.Turns().Home(&order); home != g.replica.Seat() {
+	if home, _ := g.replica.Turns().Home(&order); home != g.replica.Seat() || !g.needsStarved() {
 		return false
 	}
 	d := &g.host.deferred
@@ -38,6 +39,17 @@ func (g *group) defers(a *Ask) bool {
 		g.node.Timers.Set(&d.timer, deferralStep)
 	}
 	return true
+}
+
+// needsStarved reports whether the group has no majority without its starved holders.
+func (g *group) needsStarved() bool {
+	epoch, sound := g.replica.Epoch(), 0
+	for _, incarnation := range epoch[:epoch.Size()] {
+		if g.node.couldVote(incarnation.Holder) && !g.node.replicas.IsStarved(incarnation.Holder) {
+			sound++
+		}
+	}
+	return sound < paxos.Majority(epoch.Size())
 }
 
 func (h *host) askDeferred(out *mesh.Batch) {

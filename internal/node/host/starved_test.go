@@ -109,7 +109,10 @@ func TestAStandInKeepsProposalsBackOnlyBesideAStarvedNodeAndOnlyForAMoment(t *te
 		t.Error("it keeps one back though nobody is starved")
 	}
 	g.hear(t, b, health{condition: aside, starved: true})
-	if g.standIns.turnedAt = time.Since(g.host.began); !g.defers(ask) || g.defers(&Ask{Request: Request{Slot: "a"}}) || len(g.host.deferred.asks) != 1 {
+	if g.standIns.turnedAt = time.Since(g.host.began); g.defers(ask) {
+		t.Error("it keeps one back though the others make a majority")
+	}
+	if g.kill(c); !g.defers(ask) || g.defers(&Ask{Request: Request{Slot: "a"}}) || len(g.host.deferred.asks) != 1 {
 		t.Errorf("of a proposal and a read it has kept back %v", g.host.deferred.asks)
 	}
 	if g.standIns.turnedAt -= longestDeferral; g.defers(ask) {
