@@ -47,9 +47,11 @@ func (s *starvation) update(h *host, isSlow bool, own health, now time.Time) boo
 		}
 		if s.peak = max(s.peak-s.peak/peakSpan, own.waits, slowFrom); !s.lasts(h, own, now) {
 			s.peak = 0
+			h.node.Log.Info("this node no longer only votes")
 		}
 	} else if h.starves(isSlow, own) {
 		*s = starvation{peak: max(own.waits, slowFrom), slowAt: now}
+		h.node.Log.Info("this node keeps waiting for its processor and its vote is needed, so it only votes", "waits", own.waits, "crowded", own.crowded)
 	}
 	s.at = now
 	return s.peak > 0
