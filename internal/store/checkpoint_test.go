@@ -2,7 +2,9 @@ package store_test
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -83,4 +85,33 @@ func TestUnderAFloodACheckpointTakesMostOfTheTimeUntilTheNext(t *testing.T) {
 			t.Errorf("the second checkpoint took %d commits, and the third is due after %d", took, next)
 		}
 	})
+}
+
+// Beside busy programs, a checkpoint that went on yielding took so long that commits waited for it for seconds.
+func TestACheckpointYieldsOnlyUntilTheNextIsDue(t *testing.T) {
+	const pauses = 200
+	n := newNode(t)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var turns atomic.Int64 // of a rival for the processor
+	go func() {
+		for ctx := t.Context(); ctx.Err() == nil; runtime.Gosched() {
+			turns.Add(1)
+		}
+	}()
+	yields := func(percent int64) bool {
+		pause, yielded := n.PauseOfACheckpoint(percent), 0
+		for range pauses {
+			before := turns.Load()
+			if pause(); turns.Load() > before {
+				yielded++
+			}
+		}
+		return yielded > pauses/2
+	}
+	if !yields(90) {
+		t.Error("a checkpoint that is behind keeps the processor")
+	}
+	if yields(100) {
+		t.Error("a checkpoint that holds up the next gives the processor away")
+	}
 }

@@ -100,6 +100,13 @@ func (s *Store) SayCheckpointsAreFarBehind() {
 	s.checkpoints.weight.Add(s.checkpoints.due.Load() + backlogBytes)
 }
 
+// PauseOfACheckpoint returns that of one which has just begun, while the young writes weigh some percent of what makes the next due.
+func (s *Store) PauseOfACheckpoint(percent int64) func() {
+	s.checkpoints.weight.Store(s.checkpoints.due.Load() * percent / 100)
+	s.checkpoints.writes.Store(0)
+	return (&checkpoint{store: s}).pacer()
+}
+
 // Runs returns how many runs of tables a look-up may have to ask.
 func (s *Store) Runs() int { return s.tables.Stats().Runs }
 
