@@ -9,7 +9,7 @@ import (
 
 // pureImports is all that the core may import besides itself, so it is the whole of
 // what the core can reach. Only fmt could touch the world, and of that only Sprintf is allowed.
-var pureImports = []string{"cmp", "encoding/binary", "errors", "fmt", "maps", "math", "math/bits", "slices", "strings", "google.golang.org/protobuf/encoding/protowire"}
+var pureImports = []string{"bytes", "cmp", "encoding/binary", "errors", "fmt", "maps", "math", "math/bits", "slices", "strconv", "strings", "google.golang.org/protobuf/encoding/protowire"}
 
 var pure rule = func(f file) (breaches []string) {
 	if f.isTest() {
