@@ -74,6 +74,8 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [How we measure](measuring.md) | Waits count from when a request was due, not sent; the client's retries can move etcd's figure sixfold | Retrying after 250 ms is fair to both systems. |
 | [How the Go client's calls travel](client-stream.md) | Plain frames decide 10 to 24% more than a gRPC stream | The transport holds throughput down. |
 | [A map is parsed once](a-map-is-parsed-once.md) | The clients of a process share a parse, found by the digest of its text: a p99 of 9 ms when the map changes, against 130 | none recorded |
+| [A call leaves little garbage](a-call-leaves-little-garbage.md) | The Go client uses a plain call's memory again: a p99 of about 2.3 ms at 30,000 a second, against 3.8 | The one gate might have made a plain proposal dearer. |
+| [A crowd's rounds begin on time](rounds-on-time.md) | A timerfd in place of Go's timer: a p99 of 5.5 ms against 7.3, for a third more processor time | Marking costs by the object. |
 | [Serving HTTP](serving-http.md) | A stock server with HTTP/2 replaces a fast path that had saved 6 to 8%, and cost a remote crash | Limits on counts bound memory. |
 | [Notice before a stop](notice-before-a-stop.md) | A node learns from its balancers' checks how long to go on serving: no call fails in a rolling restart | none recorded |
 | [HTTP/2 by callback](http2-by-callback.md) | Our own streams on x/net's frames take a decision from 290 to 157 µs | Frames must be held back to bound what a stranger begins. |
