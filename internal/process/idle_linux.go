@@ -8,18 +8,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Idle returns for how many of the kernel's ticks the cores that the process may use have been idle, and how many have passed on
-// them. Both are 0 if the system does not say.
-func Idle() (idle, all uint64) {
+// Idle returns for how many of the kernel's ticks the cores that the process may use have been idle, for how many a virtual
+// machine's host has taken them, and how many have passed on them. All are 0 if the system does not say.
+func Idle() (idle, stolen, all uint64) {
 	var cores unix.CPUSet
 	stat, err := os.ReadFile("/proc/stat")
 	if err != nil || unix.SchedGetaffinity(0, &cores) != nil {
-		return 0, 0
+		return 0, 0, 0
 	}
 	return idleIn(string(stat), cores.IsSet)
 }
 
-func idleIn(stat string, counts func(core int) bool) (idle, all uint64) {
+func idleIn(stat string, counts func(core int) bool) (idle, stolen, all uint64) {
 	const idleField, diskField, stolenField = 4, 5, 8 // the later ones repeat parts of these
 	for line := range strings.Lines(stat) {
 		if !strings.HasPrefix(line, "cpu") {
@@ -33,8 +33,10 @@ func idleIn(stat string, counts func(core int) bool) (idle, all uint64) {
 			ticks, _ := strconv.ParseUint(fields[i], 10, 64)
 			if all += ticks; i == idleField || i == diskField {
 				idle += ticks
+			} else if i == stolenField {
+				stolen += ticks
 			}
 		}
 	}
-	return idle, all
+	return idle, stolen, all
 }

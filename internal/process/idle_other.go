@@ -3,4 +3,4 @@
 package process
 
 // Idle is known only on Linux.
-func Idle() (idle, all uint64) { return 0, 0 }
+func Idle() (idle, stolen, all uint64) { return 0, 0, 0 }

@@ -45,10 +45,10 @@ import (
 // Config is what the replicas need of the rest of their node.
 type Config struct {
 	Store     store.Options
-	TrustDisk bool                      // as in node.Config
-	Unstamped bool                      // likewise
-	Used      func() time.Duration      // likewise
-	Idle      func() (idle, all uint64) // likewise
+	TrustDisk bool                              // as in node.Config
+	Unstamped bool                              // likewise
+	Used      func() time.Duration              // likewise
+	Idle      func() (idle, stolen, all uint64) // likewise
 	Calls     Calls
 	Metrics   prometheus.Registerer
 }

@@ -60,7 +60,7 @@ func (s *starvation) update(h *host, isSlow bool, own health, now time.Time) boo
 // starves reports whether a node that is not starved becomes so.
 func (h *host) starves(isSlow bool, own health) bool {
 	waitsLong := own.waits >= slowFrom
-	standsStill := waitsLong && own.paused >= pausesFrom
+	standsStill := (waitsLong || own.crowded) && own.paused >= pausesFrom
 	return (isSlow || standsStill) && h.node.Map().Level >= topology.StarvedLevel && h.isNeeded() && h.hasHomes(func(home health) bool {
 		switch {
 		case own.crowded && !home.crowded && home.waits <= own.waits:

@@ -67,17 +67,18 @@ func TestIdleCoresTellASoundNodeFromOneThatIsAsLate(t *testing.T) {
 
 func TestANodeIsCrowdedOnlyIfOthersFillItsCores(t *testing.T) {
 	for name, c := range map[string]struct {
-		idle, all uint64 // in each span
-		used      float64
-		want      bool
+		idle, stolen, all uint64 // in each span
+		used              float64
+		want              bool
 	}{
-		"busy loops": {0, 60, 0.25, true}, "idle cores": {10, 60, 0.25, false}, "its own work": {0, 60, 0.9, false}, "a system that does not say": {0, 0, 0, false},
+		"busy loops": {0, 0, 60, 0.25, true}, "idle cores": {10, 0, 60, 0.25, false}, "its own work": {0, 0, 60, 0.9, false},
+		"a system that does not say": {0, 0, 0, 0, false}, "half stolen": {8, 30, 60, 0.25, true}, "a third stolen": {12, 20, 60, 0.35, false},
 	} {
 		var cores crowding
-		for span, began := uint64(1), time.Now(); span < 4; span++ {
+		for span, began := uint64(1), time.Now(); span < 8; span++ {
 			passed := time.Duration(span) * crowdingSpan
 			cores.update(&Config{
-				Idle: func() (uint64, uint64) { return span * c.idle, span * c.all },
+				Idle: func() (uint64, uint64, uint64) { return span * c.idle, span * c.stolen, span * c.all },
 				Used: func() time.Duration { return time.Duration(4 * c.used * float64(passed)) },
 			}, 4, true, began.Add(passed))
 		}
