@@ -28,4 +28,7 @@ Two jobs filled their own cores. `long` ran four scenes beside two other package
 
 No test has changed. The heavy and long tests of `internal/lab/chaos` judge deadlines, so they are now the job `chaos-long`, in the lane of deadlines. The heavy tests that only compute have moved to the job `core`.
 
+The four scenes of disks also take turns there, which takes about two minutes more. Later, with all 32 cores busy, four side by side on eight broke promise 4 without any stall of ours, while `slow-reads` alone had a longest wait of 0.65 s even with stalls.
+With stalls as well, scenes side by side then had waits of over 2 s in nearly every run, before the fix and after it. So the fix does not help nodes that are starved.
+
 We left the judge alone. It puts a breach in doubt only if a stall of over 250 ms explains it, and here it was right not to excuse three refusals that a bug had caused.
