@@ -553,3 +553,4 @@ Found in release 0.2.0:
 - [A restore that went on read a note for each earlier load](a-restore-read-all-its-notes.md)
 - [A stopped group locks a client out of `once`](a-stopped-group-locked-a-client-out.md)
 - [The feed never became complete on a slow link](the-feed-never-ended-on-a-slow-link.md)
+- [A starved survivor made its set late](a-starved-survivor-made-its-set-late.md)
