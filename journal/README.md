@@ -83,6 +83,10 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [Links between nodes](links-between-nodes.md) | Writing to the socket directly, with no writer goroutine, makes the median 12 to 23% better on several cores | One core gains most. |
 | [A batch at a time](a-batch-at-a-time.md) | Batches span groups; marks, stamps and prefetching, in place of a message for many slots of one group | It is the maps and the allocations. |
 | [A run of slots as the unit of work](runs.md) | Three messages that each stand for a set of single ones, and a few bytes for each slot at its replica, give 1.4 times the rate | A slot that leaves its run is rare, so it may be dear. |
+| [Using the memory of a run again](reusing-runs.md) | A run counts its holds, and a node makes two fifths less garbage | A name that has left its run must point into it. |
+| [Finding a slot in its run](finding-a-slot-in-its-run.md) | One byte of each tag, searched 32 at a time: twice the rate with five groups | State that groups share would save a tenth. |
+| [Reusing the store's memory](reusing-the-stores-memory.md) | Half the store's garbage, and cheaper checkpoints | The store is slow to mark. |
+| [A slow survivor, on separate machines](a-slow-survivor-on-separate-machines.md) | A slow node that only votes carries its set on 0.5 of a core, but not on 0.35. The p99 on fifty machines is 30 to 34 ms | Voters that are in reach are enough to spare a node. |
 | [A cheaper store](a-cheaper-store.md) | Bloom filters, larger checkpoints under load and a dozen small steps take a quarter off the store; a direct log would gain next to nothing | Prefetching six writes ahead hides the wait. |
 | [Spreading a checkpoint](spreading-a-checkpoint.md) | A checkpoint, its writeback and the deletion of merged tables go in small steps, which takes a third off the p99 under load | Pacing the manifest will end the tail. |
 | [Stand-ins for a slow or absent home](stand-ins.md) | A count for each seat gives each slot its own id of homes, so homes follow the calls with no map; a slow node steps aside by itself | A turn is a promise like any other, so all messages wait for its flush. |

@@ -627,3 +627,11 @@ With a shared identity the pacing did [hold renewals back](bugs/renewals-waited-
 `TestClaimsSurviveABackupAndAnExportWithGaps` finds a claim's lines by their first letter. Its names were `a1` and `a2`, whose [fate](claims.md#shared-fates) was for a while under no letter. They are now `a/1` and `a/2`, so the same lines are left out, and the same answers required.
 `TestASealOfEverythingKeepsAHolderThatWasToldAndCutsShortOneThatWasNot` first seals one name and not both, since a seal now keeps the proof of each win under it.
 The search of claims lets the first claim end its own attempt once a rival has won one of its names, or a name is closed. Every scenario is still searched without shared fates. A copy of the results of each round is new in the model, since the code now changes them. This has had no second reader.
+
+## The scenes of disks take turns in CI
+
+`TestNoPromiseIsBrokenByANodesOwnDisk` played its four scenes side by side, on eight cores that two other packages shared. It now has the lane of deadlines, and plays them in turn ([why](stalls-in-ci.md)).
+A second reader found each scene's load, faults, seed, limits and judge unchanged, and every test still run. What is gone is the starvation of the nodes by other scenes, which no scene asked for.
+That starvation did show two faults: [a refusal of losers](bugs/a-hiccup-refused-the-losers.md), which is mended, and calls that are shed when all nodes are starved for seconds, which is a known issue.
+
+The core may now import `bytes` and `strconv`. Neither can reach a clock, chance, the network or a disk.
