@@ -91,6 +91,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [Spreading a checkpoint](spreading-a-checkpoint.md) | A checkpoint, its writeback and the deletion of merged tables go in small steps, which takes a third off the p99 under load | Pacing the manifest will end the tail. |
 | [Stand-ins for a slow or absent home](stand-ins.md) | A count for each seat gives each slot its own id of homes, so homes follow the calls with no map; a slow node steps aside by itself | A turn is a promise like any other, so all messages wait for its flush. |
 | [A home on every seat](a-home-on-every-seat.md) | Four counts in a ballot, and a depth that is promised like a count | A slot never needs a fourth home, since no group decides without three seats. |
+| [A slow node only votes](a-slow-node-only-votes.md) | Beside two dead nodes and a starved one, the p99 fell from seconds to 60 to 367 ms | A node that has been relieved, and looks well, may come back. |
 | [Giving way](giving-way.md) | A replica that hears no majority says so at once, a node that keeps pausing stays aside, and nothing is sent again over a live connection | The timed repeat was needed. |
 | [The spread of the peak, the tail at 30,000, and four cores](the-spread-of-the-peak.md) | A node that is full of its own work no longer steps aside, which raised the median peak by a quarter | Fewer visits to groups are worth 4%. |
 | [The tail at 30,000 a second](batches-that-grow.md) | One batch for all the TLS records that have arrived; a short gap in dense traffic; a ration on a returning node's copying | Batches grow by themselves when a reader is behind. |
