@@ -27,9 +27,10 @@ func (l *link) hearOfStarved(addresses []string) {
 	}
 }
 
-// isStarved reports whether a node says so that still answers.
+// isStarved reports whether a node says so that still answers. One that is called starved itself is sent nothing, so its word grows stale.
 func (l *link) isStarved() bool {
-	return len(l.client.starved) > 0 && slices.ContainsFunc(l.client.starved[l.address], (*link).responds)
+	starved := l.client.starved
+	return len(starved) > 0 && slices.ContainsFunc(starved[l.address], func(by *link) bool { return by.responds() && starved[by.address] == nil })
 }
 
 func (l *link) responds() bool { return l.connected() && l.muteFor() < maxHedgeDelay }
@@ -37,5 +38,5 @@ func (l *link) responds() bool { return l.connected() && l.muteFor() < maxHedgeD
 // sparesStarved reports whether the call leaves starved nodes alone. It does unless it has found no other way.
 func (call *call) sparesStarved(replicas []*link) bool {
 	return len(call.client.starved) > 0 &&
-		(!call.stranded || slices.ContainsFunc(replicas, func(l *link) bool { return l.responds() && !l.isStarved() }))
+		(!call.stranded || slices.ContainsFunc(replicas, func(l *link) bool { return l.responds() && !l.failing() && !l.isStarved() }))
 }

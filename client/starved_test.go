@@ -38,10 +38,11 @@ func TestAStarvedNodeIsLeftAloneForAsLongAsAnotherSaysSo(t *testing.T) {
 	}
 }
 
-func TestAStarvedNodeIsAskedWhenThoseWhoSaidSoAreOutOfReach(t *testing.T) {
+func TestAStarvedNodeIsAskedWhenThoseWhoSaidSoCannotHelp(t *testing.T) {
 	for name, fail := range map[string]func(*simulation){
-		"down":   func(s *simulation) { s.set(down, 1, 2) },
-		"frozen": func(s *simulation) { s.freeze(1, 2) },
+		"down":                func(s *simulation) { s.set(down, 1, 2) },
+		"frozen":              func(s *simulation) { s.freeze(1, 2) },
+		"cut from each other": func(s *simulation) { s.set(refusing, 1, 2) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulated(t, func(t *testing.T, s *simulation) {
@@ -54,6 +55,21 @@ func TestAStarvedNodeIsAskedWhenThoseWhoSaidSoAreOutOfReach(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTwoStarvedNodesDoNotKeepEachOtherFromCalls(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.saysStarved(0, "1:1")
+		s.saysStarved(1, "0:1")
+		s.saysStarved(2, "0:1", "1:1")
+		s.offer(1000, time.Second, forever).Wait()
+		s.saysStarved(2)
+		s.tallies()
+		s.offer(1000, 2*time.Second, forever).Wait()
+		if got := s.tallies(); len(got[0].served) == 0 || len(got[1].served) == 0 {
+			t.Errorf("once they are well, they get %d and %d calls", len(got[0].served), len(got[1].served))
+		}
+	})
 }
 
 func TestTwoFrozenNodesStaySuspectsWhileAThirdIsAside(t *testing.T) {

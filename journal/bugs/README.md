@@ -2,6 +2,7 @@
 
 One short entry for each: how it showed, its cause, the fix, its test, and what the fix cost.
 
+- [A client never asked a starved node, though only that could answer](a-client-never-asked-a-starved-node.md)
 - [Busy programs starved a checkpoint, and commits waited for it](busy-programs-starved-a-checkpoint.md)
 - [A hiccup had the losers of races refused](a-hiccup-refused-the-losers.md)
 - [A stopped group locked a client out of `once` for every name](a-stopped-group-locked-a-client-out.md)

@@ -132,8 +132,9 @@ type starvedOthers struct {
 }
 
 // StarvedAddresses returns those of the other nodes that are starved, or nil. The pointer changes only when they do.
+// A node without a store names none, since only a host keeps the list up to date.
 func (rs *Replicas) StarvedAddresses() *[]string {
-	if others := rs.node.starvedOthers.Load(); others != nil {
+	if others := rs.node.starvedOthers.Load(); others != nil && rs.host.Load() != nil {
 		return &others.addresses
 	}
 	return nil
