@@ -178,10 +178,10 @@ func TestAStarvedSeatAndADeadOneArePassedOverTogetherAtTheFirstCall(t *testing.T
 		t.Errorf("the turns are %v", turns)
 	}
 	node, _ := g.node.Map().Node(g.replica.Holder(b))
-	g.node.replicas.host.Store(g.host)
 	if told := g.node.replicas.StarvedAddresses(); told == nil || !slices.Equal(*told, []string{node.Address}) {
 		t.Errorf("clients are told of %v", told)
 	}
+	defer g.node.replicas.host.Store(g.host)
 	if g.node.replicas.host.Store(nil); g.node.replicas.StarvedAddresses() != nil {
 		t.Error("they still are after the store has closed")
 	}
