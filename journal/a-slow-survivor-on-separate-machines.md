@@ -90,7 +90,7 @@ No call was missed. **Verdict's p99 follows that of the bare program beside it, 
 **A typical call takes 1.7 times the limit. The median sender's p99 is 2.2 to 2.5 times the limit, so the goal of under 2 is missed.** The last calls were last because of a slower machine:
 one sender that had lost 2.4 cores made 83 of the slowest 100.
 
-**A killed zone,** of 17 nodes for 14 s, in one run and without 0.4.0 in turn. Four proposals timed out, all at one sender, and the benchmark counted 2,953 late calls. So promise 4 was still broken, though 2,088 had timed out with 0.4.0 on other machines.
+**A killed zone,** of 17 nodes for 14 s, in one run and without 0.4.0 in turn. Four proposals timed out, all at one sender, and the benchmark counted 2,953 of 3.9 million as late. So promise 4 was still broken, though 2,088 had timed out with 0.4.0 on other machines.
 A second's p99 was 0.8 to 1.9 s for the first four seconds, and then about 50 ms. For six seconds after the return it was 0.7 to 1.5 s. Sixteen nodes only voted for some time.
 We did not trace those two spells. Fifteen machines under the same share of the crowd showed neither, in either release.
 
