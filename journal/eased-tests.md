@@ -635,3 +635,9 @@ A second reader found each scene's load, faults, seed, limits and judge unchange
 That starvation did show two faults: [a refusal of losers](bugs/a-hiccup-refused-the-losers.md), which is mended, and calls that are shed when all nodes are starved for seconds, which is a known issue.
 
 The core may now import `bytes` and `strconv`. Neither can reach a clock, chance, the network or a disk.
+
+## A closed Java client's descriptors
+
+`TestAClosedJavaClientFreesItsThreadsAndConnectionsWithoutACollection` failed once, with one descriptor more after ten clients than after one. It did not say which.
+A Java program without the client shows that the JVM opens its container's memory files by itself: 7 of 56,579 looks met one. So the test no longer counts what is open under `/sys` and `/proc`, and names the rest when it fails.
+That this was the cause is inferred. The test then passed 44 times beside other work. Every socket, pipe, selector and other file still counts.

@@ -115,14 +115,32 @@ func TestAJavaClientDoesNotGrowWhileANodeIsFrozen(t *testing.T) {
 
 const aClientForEachCall = `
 import io.github.verdictproject.client.*;
-import java.io.File;
+import java.io.*;
+import java.nio.file.*;
+import java.util.*;
 
 public class Main {
   static long threads() {
     return Thread.getAllStackTraces().keySet().stream().filter(thread -> thread.getName().matches("HttpClient-.*|verdict.*")).count();
   }
 
-  static int descriptorsAfter(int calls) throws Exception {
+  // The JVM's compilers look at its container's memory now and then, so what is open under /sys and /proc is not the client's.
+  static List<String> descriptors() {
+    var open = new ArrayList<String>();
+    for (File descriptor : new File("/dev/fd").listFiles()) {
+      try {
+        open.add(Files.readSymbolicLink(descriptor.toPath()).toString());
+      } catch (NoSuchFileException closedSince) {
+        continue;
+      } catch (IOException noLink) {
+        open.add(descriptor.toString());
+      }
+    }
+    open.removeIf(target -> target.matches("/(sys|proc)/.*"));
+    return open;
+  }
+
+  static List<String> descriptorsAfter(int calls) throws Exception {
     for (int i = 0; i < calls; i++) {
       try (var client = VerdictClient.fromEnvironment()) {
         client.withTimeout(java.time.Duration.ofSeconds(30)).propose("a", "v");
@@ -133,12 +151,12 @@ public class Main {
     for (int tries = 0; threads() > 0; Thread.sleep(100)) {
       if (++tries == 300) throw new AssertionError(threads() + " threads are left");
     }
-    return new File("/dev/fd").list().length;
+    return descriptors();
   }
 
   public static void main(String[] unused) throws Exception {
-    int before = descriptorsAfter(1), after = descriptorsAfter(10);
-    if (after > before) throw new AssertionError((after - before) + " descriptors are left");
+    List<String> before = descriptorsAfter(1), after = descriptorsAfter(10);
+    if (after.size() > before.size()) throw new AssertionError("descriptors are left: " + before + " have become " + after);
   }
 }`
 
