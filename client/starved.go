@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"time"
 )
 
 // A starved node has hardly the time to vote, and every majority needs its vote. It could tell each client so, but the handshakes and
@@ -30,13 +31,20 @@ func (l *link) hearOfStarved(addresses []string) {
 // isStarved reports whether a node says so that still answers. One that is called starved itself is sent nothing, so its word grows stale.
 func (l *link) isStarved() bool {
 	starved := l.client.starved
-	return len(starved) > 0 && slices.ContainsFunc(starved[l.address], func(by *link) bool { return by.responds() && starved[by.address] == nil })
+	return len(starved) > 0 && slices.ContainsFunc(starved[l.address], func(by *link) bool {
+		return by.responds() && !slices.ContainsFunc(starved[by.address], (*link).responds)
+	})
 }
 
 func (l *link) responds() bool { return l.connected() && l.muteFor() < maxHedgeDelay }
 
+// keepsRefusing leaves out a brief stall of the starved node, which is no reason for a crowd to dial it.
+func (l *link) keepsRefusing() bool {
+	return !l.refusingSince.IsZero() && time.Since(l.refusingSince) >= time.Second
+}
+
 // sparesStarved reports whether the call leaves starved nodes alone. It does unless it has found no other way.
 func (call *call) sparesStarved(replicas []*link) bool {
 	return len(call.client.starved) > 0 &&
-		(!call.stranded || slices.ContainsFunc(replicas, func(l *link) bool { return l.responds() && !l.failing() && !l.isStarved() }))
+		(!call.stranded || slices.ContainsFunc(replicas, func(l *link) bool { return l.responds() && !l.keepsRefusing() && !l.isStarved() }))
 }

@@ -57,6 +57,21 @@ func TestAStarvedNodeIsAskedWhenThoseWhoSaidSoCannotHelp(t *testing.T) {
 	}
 }
 
+func TestABriefRefusalBringsNoCallToAStarvedNode(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.set(down, 3, 4)
+		s.saysStarved(1, "0:1")
+		s.offer(100, time.Second, forever).Wait()
+		s.tallies()
+		s.set(refusing, 1, 2)
+		calls := s.offer(100, time.Second/2, forever)
+		s.set(usual, 1, 2)
+		if calls.Wait(); len(s.tallies()[0].served) > 0 {
+			t.Error("it has got calls")
+		}
+	})
+}
+
 func TestTwoStarvedNodesDoNotKeepEachOtherFromCalls(t *testing.T) {
 	simulated(t, func(t *testing.T, s *simulation) {
 		s.saysStarved(0, "1:1")

@@ -641,3 +641,4 @@ The core may now import `bytes` and `strconv`. Neither can reach a clock, chance
 `TestAClosedJavaClientFreesItsThreadsAndConnectionsWithoutACollection` failed once, with one descriptor more after ten clients than after one. It did not say which.
 A Java program without the client shows that the JVM opens its container's memory files by itself: 7 of 56,579 looks met one. So the test no longer counts what is open under `/sys` and `/proc`, and names the rest when it fails.
 That this was the cause is inferred. The test then passed 44 times beside other work. Every socket, pipe, selector and other file still counts.
+A second reader found it as strict, but could not exclude a race: a connection that is still opening gets 100 ms to be cancelled. A failure that names a socket would point there.

@@ -7,6 +7,6 @@ Also, two starved nodes that had named each other got no calls once they were we
 
 **Cause.** The client spared a starved node while any other replica answered pings, even one that refused every call. It sends a starved node nothing, so that node's own word about others was never renewed. The list of a node is kept by its host, which ends with the store.
 
-**Fix.** A stranded call spares a starved node only beside a replica that does not refuse. The word of a node that is itself called starved does not count. A node without a store names none.
+**Fix.** A stranded call spares a starved node only beside a replica that has not been refusing for a second, so that a brief stall brings no crowd. The word of a node that a responding one calls starved does not count. A node without a store names none.
 
 **Tests.** `TestAStarvedNodeIsAskedWhenThoseWhoSaidSoCannotHelp` had a wait of two minutes, and `TestTwoStarvedNodesDoNotKeepEachOtherFromCalls` saw no calls. The last case is in the host's `starved_test.go`. None was shown on real processes.
