@@ -41,6 +41,7 @@ These are complete at five replicas, with two proposers and `--reticent --prompt
 | 3 | 1 | runs and a crash | 390 | run once |
 
 With a crash, the first three had not ended after 840 to 1,250 s of processor. Three proposers on the last three seats are sampled, with a crash, a retry and a read.
+With an emptied disk, a search with two seats passed was stopped unfinished after 30 s, and its samples found nothing. No rung has deep turns beside a lost disk or a move.
 No search passes over the first seats and the last in one run: a unit test compares all pairs of 1,024 turns instead, for four orders.
 
 Four planted bugs are found. A wrong guess was that a proof would find the one in the order of ballots. It needs a third round, so only the sampled rung does.
