@@ -2,6 +2,7 @@
 
 One short entry for each: how it showed, its cause, the fix, its test, and what the fix cost.
 
+- [A rule's first watermark trusted two clocks](a-first-watermark-trusted-two-clocks.md)
 - [A client never asked a starved node, though only that could answer](a-client-never-asked-a-starved-node.md)
 - [Busy programs starved a checkpoint, and commits waited for it](busy-programs-starved-a-checkpoint.md)
 - [A hiccup had the losers of races refused](a-hiccup-refused-the-losers.md)

@@ -3,6 +3,7 @@ package retention
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -70,7 +71,7 @@ func (r Rule) Check() error {
 }
 
 // SetRule adds a rule, or replaces the one for its prefix. A Paused rule is only added, and replaces none.
-// It returns the rule with its first watermark, which is no later than this node's clock allows.
+// It returns the rule with its first watermark, which is no later than this node's clock allows, and those of a majority of the control group.
 func (k *Coordinator) SetRule(ctx context.Context, rule Rule) (Rule, error) {
 	if err := rule.Check(); err != nil {
 		return rule, err
@@ -84,6 +85,10 @@ func (k *Coordinator) SetRule(ctx context.Context, rule Rule) (Rule, error) {
 	rule.ID = fmt.Sprintf("%016x", rand.Uint64())
 	var subjects []string
 	if !rule.Paused {
+		var err error
+		if rule.Watermark, err = k.confirmWatermark(ctx, rule); err != nil {
+			return rule, err
+		}
 		subjects = ruleSubjects(rule.Prefix)
 	}
 	takenIn, err := k.order(ctx, subjects, func(l *Ledger) (bool, error) {
@@ -101,6 +106,43 @@ func (k *Coordinator) SetRule(ctx context.Context, rule Rule) (Rule, error) {
 		rule, _, err = k.ruleIn(ctx, takenIn, rule.Prefix)
 	}
 	return rule, err
+}
+
+// clockReading is a rule that no ledger holds. It has no period and nothing else holds it back, so its offer is the holder's wall clock.
+var clockReading = Rule{ID: "clock", Watermark: time.Date(9000, 1, 1, 0, 0, 0, 0, time.UTC)}
+
+// confirmWatermark returns a rule's first watermark, lowered to what the wall clocks of a majority of the control group allow.
+func (k *Coordinator) confirmWatermark(ctx context.Context, rule Rule) (time.Time, error) {
+	type reading struct {
+		seat   paxos.Seat
+		offers map[string]offer
+	}
+	seats := k.maps.Map().Groups[topology.ControlGroup]
+	readings := make(chan reading, len(seats))
+	for i, seat := range seats {
+		go func() {
+			offers, _ := ask[map[string]offer](ctx, k, seat.Node, topicOffers, offersQuestion{Rules: []Rule{clockReading}}, mesh.RPCTimeout) // a failure has no offer
+			readings <- reading{paxos.Seat(i), offers}
+		}()
+	}
+	allowed := map[paxos.Seat]int64{}
+	for range seats {
+		r := <-readings
+		if o, made := r.offers[clockReading.ID]; made {
+			allowed[r.seat] = o.Offered - rule.Keep().Milliseconds()
+		}
+		if most, ok := retention.Agree(allowed, len(seats)); ok && most >= rule.Watermark.UnixMilli() {
+			return rule.Watermark, nil
+		}
+	}
+	most, ok := retention.Agree(allowed, len(seats))
+	if !ok {
+		return rule.Watermark, errors.New("no majority of the control group has told its time, so the rule's first watermark cannot be checked")
+	} else if early := rule.Watermark.Sub(time.UnixMilli(most)); early > clockSlack {
+		return rule.Watermark, fmt.Errorf("this node's clock and the command's are at least %v ahead of those of the control group, by which %v are not all that old: check the clocks; %w",
+			early.Truncate(time.Second), rule.Span(), ErrMistaken)
+	}
+	return time.UnixMilli(most).UTC(), nil
 }
 
 func ruleSubjects(prefix string) []string { return []string{"rule " + prefix} }

@@ -1,15 +1,14 @@
-//go:build known
+//go:build long
 
 package test
 
 import (
-	"errors"
 	"net/http"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/lab/known"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 	"github.com/verdict-project/verdict/internal/lab/plant"
@@ -24,12 +23,15 @@ const clockAhead = `Wherever a rule is set, the clock is four days ahead.
 --- internal/node/retention/rules.go
 -	case r.Watermark.After(time.Now().Add(clockSlack - r.Keep())):
 +	case r.Watermark.After(now().Add(clockSlack - r.Keep())):
+--- internal/node/retention/rules.go
+-	return retention.Clocks{Monotonic: time.Since(w.started).Milliseconds(), Wall: time.Now().UnixMilli()}
++	return retention.Clocks{Monotonic: time.Since(w.started).Milliseconds(), Wall: now().UnixMilli()}
 --- internal/node/retention/orders.go
 -func now() time.Time { return time.Now().UTC().Truncate(time.Millisecond) }
 +func now() time.Time { return time.Now().AddDate(0, 0, 4).UTC().Truncate(time.Millisecond) }
 `
 
-func TestKnownIssueTwoClocksThatAreAheadRetireSlotsEarly(t *testing.T) {
+func TestTwoClocksThatAreAheadRetireNoSlotEarly(t *testing.T) {
 	t.Parallel()
 	bug, err := plant.Parse("clock-ahead", clockAhead)
 	if err != nil {
@@ -45,14 +47,8 @@ func TestKnownIssueTwoClocksThatAreAheadRetireSlotsEarly(t *testing.T) {
 	c, slot := adopt(t, nodes), "batch/"+time.Now().UTC().AddDate(0, 0, -3).Format(time.DateOnly)+"/1"
 	c.expect(1, proposal(slot, "v"), http.StatusCreated, "v")
 	said, err := exec.CommandContext(t.Context(), ahead, "retention", "set", "--yes", "--cluster-id", nodes.ID(), "--endpoints", nodes.Nodes[0].Addr, "batch/", "5d").CombinedOutput()
-	t.Logf("%v: %s", err, said)
-	answer, _ := c.ask(1, read(slot))
-	for since := time.Now(); answer.Status == http.StatusServiceUnavailable && time.Since(since) < answeredWithin; {
-		answer, _ = c.ask(1, read(slot))
+	if err == nil || !strings.Contains(string(said), "ahead of those of the control group") {
+		t.Errorf("the rule was not refused for its clocks: %v: %s", err, said)
 	}
-	var broken error
-	if answer.Status == http.StatusGone {
-		broken = errors.New("a rule that keeps slots for five days has retired one of three days ago, though two clocks of three are right")
-	}
-	known.Issue(t, broken)
+	c.expect(1, read(slot), http.StatusOK, "v")
 }
