@@ -360,7 +360,7 @@ func TestTheMiddlewareMeetsWhatStandsBeforeAndBehindIt(t *testing.T) {
 			s.hasRun(0, "parts")
 			return
 		}
-		for _, how := range []string{"file", "pipeline"} { // which give up without a word if the caller has hung up
+		for _, how := range []string{"file", "pipeline"} { // which give up without a word: the one since the caller has hung up, the other since its source fails
 			line := "POST /" + how + "?outlast=1&order=" + how
 			ctx, hangUp := context.WithCancel(t.Context())
 			go s.askWithin(ctx, line, name, how, strings.NewReader("pay"))

@@ -12,11 +12,17 @@ const bank = async order => (await fetch(`${process.env.BANK}?order=${order}`)).
 const echo = createServer(socket => socket.pipe(socket)).listen(0, '127.0.0.1');
 await once(echo, 'listening');
 const pooled = connect(echo.address().port, '127.0.0.1');
+const hangUpOf = ({socket}) => socket.closed || new Promise(resolve => socket.once('close', resolve));
+const overdue = []; // one timer serves them all
+setInterval(() => overdue.splice(0).forEach(answer => answer()), 10);
 let requests = 0;
 app.use((req, res, next) => {
   res.set('x-request', `${++requests}`);
   if (req.get('session')) res.append('set-cookie', req.get('session'));
-  if (req.query.timeout) bank(req.query.timeout).then(() => res.headersSent || res.status(Number(req.query.status ?? 503)).send('timed out'));
+  const timeOut = () => (res.headersSent ? req.query.by && res.end() : res.status(Number(req.query.status ?? 503)).send('timed out'));
+  const timers = {timer: () => setTimeout(timeOut), immediate: () => setImmediate(timeOut), sweep: () => overdue.push(timeOut)};
+  if (req.query.timeout) bank(req.query.timeout).then(timers[req.query.by] ?? timeOut);
+  if (req.query.log) res.once('close', () => bank(req.query.log));
   if (req.query.compress) { // which has the listeners of drain listen to a stream of its own
     const {on} = res;
     const own = new EventEmitter();
@@ -27,13 +33,14 @@ app.use((req, res, next) => {
 });
 const keyed = idempotency(new Client(), 'keys/', req => req.get('customer'));
 const parse = express.raw({type: () => true, limit: '20mb'});
-const lookUp = (req, res, next) => (req.query.lookup ? Promise.all([bank(req.query.lookup), once(res, 'close')]).then(() => sleep(20)).then(next) : next());
+const lookUp = (req, res, next) => (req.query.lookup ? Promise.all([bank(req.query.lookup), hangUpOf(req)]).then(() => sleep(20)).then(next) : next());
 app.use('/late', keyed, lookUp, parse);
 app.use(name === 'express4' ? [parse, keyed, keyed] : [keyed, keyed, parse]);
 app.all('/:how', async (req, res, next) => {
   const {how} = req.params;
+  if (how === 'begun') res.write('half');
   const run = await bank(req.query.order);
-  if (req.query.outlast && !res.destroyed) await once(res, 'close');
+  if (req.query.outlast) await hangUpOf(req).then?.(() => sleep(20));
   const body = Buffer.concat([Buffer.from(run), Buffer.isBuffer(req.body) ? req.body : Buffer.alloc(0)]);
   if (res.headersSent) return;
   if (how === 'crash') return next(new Error('crash'));
@@ -45,19 +52,24 @@ app.all('/:how', async (req, res, next) => {
     for (let i = 0; i < 100; i++) await sleep(2, res.write(Buffer.alloc(10_000)));
     return bank(`${req.query.order}-end`).then(() => res.end());
   }
-  if (how === 'piped') { // tells the bank of ORDER-end if its source is read to the end
-    const source = Readable.from(async function* () {
-      for (let i = 0; i < 100; i++) yield await sleep(2, Buffer.alloc(10_000));
+  if (how === 'piped') { // tells the bank of ORDER-half and ORDER-end as its source is read, and of ORDER-done after a pipeline
+    async function* parts() {
+      for (let i = 0; i < 20; i++) {
+        if (i === 10) await bank(`${req.query.order}-half`).then(() => hangUpOf(req));
+        yield await sleep(2, 'p'.repeat(Number(req.query.size)));
+      }
       await bank(`${req.query.order}-end`);
-    }());
-    return source.pipe(res);
+    }
+    if (req.query.through === 'pipe') return Readable.from(parts()).pipe(res);
+    return pipeline(req.query.through === 'generator' ? parts : Readable.from(parts()), res, error => error || bank(`${req.query.order}-done`));
   }
   if (how === 'afterthought') return res.status(201).set(headers).send(body), next(new Error('afterthought'));
   if (how === 'trailer') return res.writeHead(201, {trailer: 'outcome'}).write(body), res.addTrailers({outcome: 'declined'}), res.end();
   if (how === 'pooled') return pooled.once('data', () => res.status(503).send('not charged')).write('?');
+  if (how === 'queued') return pooled.once('data', () => process.nextTick(() => res.status(402).send('declined'))).write('?');
   if (how === 'cookie') return res.append('set-cookie', 'a=1').end();
   if (how === 'file') return res.sendFile(process.argv[1], {dotfiles: 'allow'});
-  if (how === 'pipeline') return pipeline(Readable.from([body]), res, () => {});
+  if (how === 'pipeline') return pipeline(new Readable({read() { this.destroy(new Error('broken')); }}), res, () => {});
   res.status(Number(how) || 201).set(headers).send(body);
 });
 app.listen(Number(port), '127.0.0.1');

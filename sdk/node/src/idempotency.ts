@@ -1,11 +1,12 @@
 // Express middleware that runs a handler at most once for each Idempotency-Key. docs/once.md has the rules.
-import {AsyncLocalStorage, executionAsyncResource} from 'node:async_hooks';
 import {createHash} from 'node:crypto';
 import type {IncomingMessage, OutgoingHttpHeaders, ServerResponse} from 'node:http';
 import {unescape} from 'node:querystring';
 
+import {followRequests, isInHandler, mayBeOuter, runHandler} from './answerer.js';
 import type {Client} from './client.js';
 import {InProgressError, MismatchError, NothingHappenedError, ReleasedError, RetiredError, SealedError, UnfinishedError} from './errors.js';
+import {keepBody, keepResponse} from './hangup.js';
 import {MAX_BODY} from './once.js';
 
 const MAX_REQUEST = 16 << 20;
@@ -15,11 +16,6 @@ const UNSTORED = ['connection', 'content-length', 'date', 'keep-alive', 'trailer
 
 /** The name for which a request is being served. It would meet its own claim if it passed the middleware again. */
 const serving = new WeakMap<IncomingMessage, string>();
-/** The response whose handler is running, as far as Node can follow that. */
-const handling = new AsyncLocalStorage<ServerResponse>();
-
-/** A callback of a connection that requests share has lost its handler's context. A timeout comes from a timer or a promise, and not from a connection. */
-const mayBeHandler = (res: ServerResponse): boolean => handling.getStore() === res || 'getAsyncId' in executionAsyncResource();
 
 type Request = IncomingMessage & {originalUrl?: string; body?: unknown};
 type Customer = string | null | undefined;
@@ -34,6 +30,7 @@ export function idempotency<R extends Request>(
   if (typeof prefix !== 'string' || !prefix || typeof customer !== 'function') {
     throw new TypeError('give a client, a prefix, and a function that names the customer of a request');
   }
+  followRequests();
   async function serve(req: R, res: ServerResponse, next: () => void): Promise<void> {
     const key = KEY.exec(`${req.headers['idempotency-key']}`)?.[2];
     if (!key) return send(res, problem(400, 'Send one Idempotency-Key of 1 to 255 visible ASCII characters, without commas or quotes inside.'));
@@ -53,7 +50,7 @@ export function idempotency<R extends Request>(
       serving.set(req, name);
       keepBody(req);
       release = holdBack(req, res, store);
-      handling.run(res, next);
+      runHandler(res, next);
     }), {wait: false}).catch(error => (error instanceof MismatchError && others.length ? claim(others) : Promise.reject(error)));
     try {
       const {value} = await claim(formsOf(req, body));
@@ -124,15 +121,6 @@ function formsOf(req: Request, body: Buffer): Buffer[] {
   return [...parts.map(text => Buffer.from(text, 'latin1')), body].map(form => Buffer.concat([line, form]));
 }
 
-/** Hides a hang-up from the request until its body has been read. Node would destroy the body, and a parser skips a request whose socket has ended. */
-function keepBody(req: IncomingMessage): void {
-  if (req.readableEnded) return;
-  const {socket, destroy} = req;
-  req.destroy = error => (socket.destroyed && !req.readableEnded ? req : destroy.call(req, error));
-  Object.defineProperty(socket, 'readable', {configurable: true, get: () => true, set: () => {}});
-  req.once('end', () => Reflect.deleteProperty(socket, 'readable'));
-}
-
 /** A response is stored as this and its body. That must never change. Its trailers are among the lines, and a line `trailer` names each. */
 function head(status: number, headers: OutgoingHttpHeaders): Buffer {
   const lines = Object.entries(headers).flatMap(([name, values]) => (UNSTORED.includes(name) ? [] : [values].flat().map(value => `${name}: ${value}`)));
@@ -167,12 +155,13 @@ function send(res: ServerResponse, stored: Buffer): void {
 
 /** Keeps a response from its caller until the returned function is called. It gives what to store once the response has ended, or has outgrown a record. */
 function holdBack(req: IncomingMessage, res: ServerResponse, store: (stored: Buffer) => void): () => void {
+  const fail = (): void => store(problem(500, 'The request with this Idempotency-Key failed, and may have been carried out. It is not run again.'));
+  keepResponse(req, res, fail);
   const {writeHead, flushHeaders, write, end, on, addTrailers} = res;
   const outer = structuredClone({...res.getHeaders()}); // outer middleware has set these, and will set them again
   const parts: Buffer[] = []; // the head, and then the body
   const awaitingDrain: (() => void)[] = [];
   let [size, isHeld, hasEnded, stated, trailers] = [0, true, false, NaN, ''];
-  const fail = (): void => store(problem(500, 'The request with this Idempotency-Key failed, and may have been carried out. It is not run again.'));
   const tooLarge = (): void => store(problem(500,
     `The request with this Idempotency-Key was answered with status ${res.statusCode}, but that response is too large to replay. It may not have been carried out in full.`));
   const add = (part: Buffer): void => {
@@ -191,8 +180,7 @@ function holdBack(req: IncomingMessage, res: ServerResponse, store: (stored: Buf
     setHeaders(res, flat.flatMap((name, i) => (i % 2 ? [] : [[name, flat[i + 1]] as [string, string]])));
     const own = Object.fromEntries(Object.entries(res.getHeaders()).filter(([name, value]) => `${value}` !== `${outer[name]}`));
     own['set-cookie'] = cookiesIn(own).filter(cookie => !cookiesIn(outer).includes(cookie));
-    // Outer middleware has the same response object. If its timeout answers, nobody knows what the handler does, which can no longer say.
-    if (!mayBeHandler(res) && (status >= 500 || status === 408)) fail();
+    if (mayBeOuter(res, status)) fail(); // nobody knows what the handler does, which can no longer say
     if (status !== 204 && status !== 304) stated = Number(res.getHeader('content-length'));
     Reflect.apply(writeHead, res, [status, ...rest.filter(each => typeof each === 'string')]);
     add(head(res.statusCode, own));
@@ -214,7 +202,7 @@ function holdBack(req: IncomingMessage, res: ServerResponse, store: (stored: Buf
     if (typeof args.at(-1) === 'function') res.once('finish', args.at(-1));
     hasEnded = true;
     const [start = Buffer.alloc(0), ...body] = parts;
-    if (!Number.isNaN(stated) && stated !== size - start.length) fail(); // a replay would pass a cut body for whole
+    if (mayBeOuter(res, 200) || !Number.isNaN(stated) && stated !== size - start.length) fail(); // a replay would pass a cut body for whole
     else if (size + trailers.length > MAX_BODY) tooLarge();
     else store(Buffer.concat([start.subarray(0, -2), Buffer.from(`${trailers}\r\n`, 'latin1'), ...body]));
     return res;
@@ -224,22 +212,15 @@ function holdBack(req: IncomingMessage, res: ServerResponse, store: (stored: Buf
     const fields: [string, unknown][] = Array.isArray(given) ? given : Object.entries(given);
     trailers = fields.map(([name, values]) => `trailer: ${name}\r\n${[values].flat().map(value => `${name}: ${value}\r\n`).join('')}`).join('');
   };
-  // Express destroys the connection of a handler that fails once its response has begun, even if the caller has hung up. A response that
-  // has ended is given first, as it would be without a key. After a hang-up, a handler that has sent nothing may still answer.
+  // If a handler fails once its response has ended, that is given before Express destroys the connection, as it would be without a key.
   const {socket} = req;
   const {destroy} = socket;
   let isToBeClosed = false;
   socket.destroy = error => {
-    if (isHeld && hasEnded && !error && handling.getStore() === res) isToBeClosed = true;
-    else {
-      if (isHeld && res.headersSent) fail();
-      destroy.call(socket, error);
-    }
+    if (hasEnded && !error && isInHandler(res)) isToBeClosed = true;
+    else destroy.call(socket, error);
     return socket;
   };
-  res.once('close', () => res.headersSent && fail());
-  res.on('pipe', source => source.once('close', () => res.destroyed && !source.readableEnded && fail())); // as sendFile and pipeline give up
-  res.destroy = new Proxy(res.destroy, {apply: (...call) => (fail(), Reflect.apply(...call))});
   res.on = (event: string, listener: (...args: any[]) => void) => {
     if (event === 'drain' && isHeld) awaitingDrain.push(listener);
     return Reflect.apply(on, res, [event, listener]);

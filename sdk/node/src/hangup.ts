@@ -1,0 +1,65 @@
+// A caller that hangs up must not stop a handler halfway, since the retry needs its work and its response.
+import type {IncomingMessage, ServerResponse} from 'node:http';
+import type {Readable} from 'node:stream';
+
+import {isInHandler} from './answerer.js';
+
+/** Hides a hang-up from the request until its body has been read. Node would destroy the body, and a parser skips a request whose socket has ended. */
+export function keepBody(req: IncomingMessage): void {
+  if (req.readableEnded) return;
+  const {socket, destroy} = req;
+  req.destroy = error => (socket.destroyed && !req.readableEnded ? req : destroy.call(req, error));
+  Object.defineProperty(socket, 'readable', {configurable: true, get: () => true, set: () => {}});
+  req.once('end', () => Reflect.deleteProperty(socket, 'readable'));
+}
+
+/**
+ * Hides a hang-up from the response until that has ended, and drops what is written meanwhile. Its closing would stop every pipe into it.
+ * Outer steps are told at once. It calls `fail` if the response will not end, or may not.
+ */
+export function keepResponse({socket}: IncomingMessage, res: ServerResponse, fail: () => void): void {
+  const {emit, write, end} = res;
+  const {destroy} = socket;
+  const [outer, sources] = [res.rawListeners('close') as (() => void)[], new Set<Readable>()];
+  let [isHidden, isOver] = [false, false];
+  const stopHiding = (): boolean => {
+    const wasHidden = isHidden;
+    [isHidden, isOver] = [false, true];
+    return wasHidden;
+  };
+  const giveUp = (): void => {
+    fail();
+    if (stopHiding()) process.nextTick(() => Object.assign(res, {destroyed: true, _closed: true}).emit('close'));
+  };
+
+  res.emit = (event: string | symbol, ...args: any[]) => {
+    if (event !== 'close' || isOver) return Reflect.apply(emit, res, [event, ...args]);
+    isHidden = true;
+    Object.assign(res, {destroyed: false, _closed: false});
+    for (const listener of outer.filter(each => res.rawListeners('close').includes(each))) listener.call(res.off('close', listener));
+    if (res.headersSent && !sources.size) fail(); // a handler that writes by hand may have watched the socket, and stop without a word
+    res.emit('drain');
+    for (const source of sources) source.resume();
+    return true;
+  };
+  res.write = (...args: any[]) => {
+    if (!isHidden) return Reflect.apply(write, res, args);
+    if (typeof args.at(-1) === 'function') process.nextTick(args.at(-1));
+    return true;
+  };
+  res.end = (...args: any[]) => {
+    if (!isOver) socket.destroy = destroy; // the connection may serve other requests
+    if (stopHiding()) process.nextTick(() => res.emit('finish')); // on which Node closes it
+    return Reflect.apply(end, res, args);
+  };
+  res.on('pipe', source => sources.add(source.once('close', () => {
+    if (sources.delete(source) && socket.destroyed && !source.readableEnded) giveUp(); // as sendFile does
+  })));
+  res.on('unpipe', source => sources.delete(source) && isHidden && !source.readableEnded && giveUp());
+  res.destroy = new Proxy(res.destroy, {apply: (...call) => (giveUp(), Reflect.apply(...call))});
+  // Express destroys the connection of a handler that fails once its response has begun, even if the caller has hung up.
+  socket.destroy = error => {
+    if (res.headersSent && (isInHandler(res) || isHidden && !sources.size)) giveUp();
+    return destroy.call(socket, error);
+  };
+}
