@@ -542,6 +542,7 @@ Found in release 0.2.0:
 - [During an upgrade, a withdrawn token won at an old node](withdrawn-token-won-at-an-old-node.md)
 - [The runners' witness swallowed signals](a-witness-swallowed-signals.md)
 - [The mended middleware erred in three new ways](the-mended-middleware-erred-anew.md)
+- [During a service's upgrade, an old instance refused a repeated upload](an-old-instance-refused-a-repeated-upload.md)
 - [Express stored an outer timeout's answer, and stopped a pipe at a hang-up](express-stored-an-outer-timeout.md)
 - [`/proc` hid a leader's command from its runner](proc-hid-a-leaders-command.md)
 - [A recovery kept a trim that had outrun its chain](recovery-kept-a-stale-trim.md)

@@ -9,4 +9,5 @@
 **Fix.** A body without its stated length is stored as the `500` of a failed handler. The path comes from `raw_path`. An upload is known by its parts, and failing that by its bytes, as 0.4.0 stored it.
 In Express a `5xx` or `408` that is written outside the handler's asynchronous context is stored as that `500` too. Any other status is taken for the handler's, since callbacks of pooled connections lose the context.
 
-**Test.** `TestTheMiddlewareStoresOnlyWhatTheHandlerHasAnswered` and `TestExpressSharesItsRequestAndResponseWithOuterSteps`. **Cost.** A mounted ASGI application's keys from before the upgrade get `422`. An outer Express timeout that answers with another status is still stored.
+**Test.** `TestTheMiddlewareStoresOnlyWhatTheHandlerHasAnswered` and `TestExpressSharesItsRequestAndResponseWithOuterSteps`. **Cost.** A mounted ASGI application's keys from before the upgrade get `422`.
+Both [the uploads](an-old-instance-refused-a-repeated-upload.md) and [the timeouts](express-stored-an-outer-timeout.md) were mended again later.

@@ -87,7 +87,18 @@ func TestTheMiddlewareStoresOnlyWhatTheHandlerHasAnswered(t *testing.T) {
 		first = s.ask("POST /late?order=old", name, "old", body)
 		s.header, _ = upload(name, "9.99")
 		s.ask("POST /late?order=old", name, "old", body).replays(first)
-		s.hasRun(1, "cut", "batch", "upload", "old")
+
+		// And that release, to which every body is only bytes, replays one that this has stored.
+		first = s.ask("POST /late?order=new", name, "new", body)
+		s.header = nil
+		s.ask("POST /late?order=new", name, "new", body).replays(first)
+
+		// An upload of one part, which quotes the first's two, is another.
+		s.header, body = upload("outer", "1\r\n--outer\r\n\r\n2")
+		s.ask("POST /late?order=parts", name, "parts", body)
+		s.header, body = upload("other", "1\r\n--outer\r\n\r\n2")
+		s.ask("POST /late?order=parts", name, "parts", body).is(422, "another request")
+		s.hasRun(1, "cut", "batch", "upload", "old", "new", "parts")
 
 		if s.header = nil; name == "go" || strings.HasPrefix(name, "express") {
 			for range 2 {

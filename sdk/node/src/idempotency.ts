@@ -11,7 +11,7 @@ import {MAX_BODY} from './once.js';
 
 const MAX_REQUEST = 16 << 20;
 const KEY = /^("?)([!#-+\--~]{1,255})\1$/; // it has no comma, since repeated headers are joined with one
-const BOUNDARY = /^multipart\/.*;\s*boundary="?([^";]+)/i;
+const BOUNDARY = /^multipart\/.*;\s*boundary="?([^";]{1,256})(?:[";]|$)/i;
 const UNSTORED = ['connection', 'content-length', 'date', 'keep-alive', 'trailer', 'transfer-encoding'];
 
 /** The name for which a request is being served. It would meet its own claim if it passed the middleware again. */
@@ -53,7 +53,7 @@ export function idempotency<R extends Request>(
       runHandler(res, next);
     }), {wait: false}).catch(error => (error instanceof MismatchError && others.length ? claim(others) : Promise.reject(error)));
     try {
-      const {value} = await claim(formsOf(req, body));
+      const {value} = await claim(await formsOf(client, name, req, body));
       if (!release && !res.headersSent) send(res.setHeader('idempotent-replayed', 'true'), value);
     } catch (error) {
       if (release) console.error(`the response of ${name} may not be stored, so its retries may get 409: ${error}`);
@@ -110,15 +110,21 @@ async function bodyOf(req: Request): Promise<Buffer | undefined> {
 }
 
 /**
- * Returns the forms by which a request may be known. They must never change. An upload gets a new boundary each time that it is built,
- * so it is known by its parts. Release 0.4.0 knew it by its bytes.
+ * Returns the bytes by which a request may be known. They must never change. An upload gets a new boundary each time that it is built. So a slot
+ * keeps the first, and later tries are known as if they had that. Release 0.4.0 knows a request only by its own bytes, and decides no such slot.
  */
-function formsOf(req: Request, body: Buffer): Buffer[] {
+async function formsOf(client: Client, name: string, req: Request, body: Buffer): Promise<Buffer[]> {
   const [path, ...query] = (req.originalUrl ?? req.url!).split('?');
   const line = Buffer.from(`${req.method}\n${unescape(path!)}\n${query.join('?')}\n`);
+  const own = Buffer.concat([line, body]);
   const boundary = body.length ? BOUNDARY.exec(req.headers['content-type'] ?? '')?.[1] : undefined;
-  const parts = boundary ? [body.toString('latin1').split(`--${boundary}`).map(part => `${part.length}\n${part}`).join('')] : [];
-  return [...parts.map(text => Buffer.from(text, 'latin1')), body].map(form => Buffer.concat([line, form]));
+  if (!boundary) return [own];
+  const delimiter = `--${boundary}`;
+  const first = await client.propose(`${name}/once/boundary`, Buffer.from(delimiter, 'latin1')).then(
+    ({value}) => value.toString('latin1'), error => (error instanceof SealedError || error instanceof RetiredError ? delimiter : Promise.reject(error)));
+  if (first === delimiter) return [own];
+  const parts = body.toString('latin1').split(delimiter);
+  return parts.some(part => part.includes(first)) ? [own] : [Buffer.concat([line, Buffer.from(parts.join(first), 'latin1')]), own]; // such a part would pass for two
 }
 
 /** A response is stored as this and its body. That must never change. Its trailers are among the lines, and a line `trailer` names each. */
