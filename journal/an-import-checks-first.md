@@ -34,7 +34,7 @@ That was the wrong side to err on: a refusal costs a flag, and a wrong value is 
 
 They also refused real exports of 21d62ee and d01b7dfa, which have no header. Such a file is now known by a line that ends with a time in `Z`, which PostgreSQL does not print.
 An export of those releases in which no decision has a time has the very bytes of `row_to_json`, and may still need the flag.
-Output of `COPY` still passes if it is joined to such an export, or prints its times as one does.
+Output of `COPY` then passed if it printed its times as such an export does, so [that excuse is gone](bugs/doubled-text-passed-for-an-old-export.md).
 
 ## Pipes
 

@@ -15,9 +15,9 @@ import (
 type dump struct {
 	lines    int
 	doubling doubling
-	// exported is set by a line as the releases before 0.2.0 exported it, which wrote no header.
-	exported bool
-	columns  [len(dumpFields)]column
+	// oldExport is set by a line as release 0.1.0 exported it, which wrote no header. A database can print the same, so it excuses nothing.
+	oldExport bool
+	columns   [len(dumpFields)]column
 }
 
 var dumpFields = [...]string{"slot", "key", "value"}
@@ -99,7 +99,7 @@ func (d *dump) add(l Line) {
 	if d.lines++; bytes.ContainsRune(l.Text, '\\') {
 		d.doubling.add(l)
 	}
-	d.exported = d.exported || !l.fields.At.IsZero() && exportedTime.Match(l.Text)
+	d.oldExport = d.oldExport || !l.fields.At.IsZero() && exportedTime.Match(l.Text)
 	for i, text := range [...]string{l.Slot, l.Key, l.Value} {
 		c, width := &d.columns[i], utf8.RuneCountInString(text)
 		c.uneven, c.width = c.uneven || d.lines > 1 && width != c.width, width
@@ -119,8 +119,11 @@ func setOnce(first *int, line int) {
 
 // check follows the file's last line.
 func (d *dump) check() error {
-	const otherwise = ". If the text is meant as it stands, give --verbatim-text"
-	if d.exported || d.lines == 0 {
+	otherwise := ". If the text is meant as it stands, give --verbatim-text"
+	if d.oldExport {
+		otherwise = ". If the file is an export of release 0.1.0, or its text is meant as it stands, give --verbatim-text"
+	}
+	if d.lines == 0 {
 		return nil
 	} else if line := d.doubling.doubtful(); line > 0 {
 		return fmt.Errorf("line %d: every backslash in it is doubled, and it would be valid with single ones too. %s%s", line, copyAdvice, otherwise)

@@ -69,7 +69,8 @@ func TestTextThatADatabaseMayHaveChangedNeedsAFlag(t *testing.T) {
 		lines(`one\\ntwo`, `One\\nTwo`):                                  true, lines(`CORP\\\\bob`): true, lines(`\\u001b`): true,
 		lines(`one\\ntwo`): true, lines(`1\\t2`): true, lines(`\\\\x766f6964`): true, // the last is bytea through COPY
 		lines(`\\x`): true, lines(`\\xyz`): false, lines(`\\x766f6964`, `\\x00`): true, lines(`\\x41`, "void"): false,
-		headerless(`void\\n`, `\\\\`): false, headerless(`\\x41`, `\\x42`): false, headerless("void ", "retry"): false,
+		headerless(`void\\n`, `\\\\`): true, headerless(`\\x41`, `\\x42`): true, headerless("void ", "retry"): true,
+		headerless(`OK\\nthen`): true, headerless(`OK\nthen`, "void"): false,
 		lines("void ", "retry"): true, lines("void ", "capture"): false, lines("void "): false,
 		exported: false, lines("v") + lines("v"): false,
 	} {
