@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"os/signal"
 	"syscall"
 	"time"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/process/producer"
 )
 
 type proposeOptions struct {
@@ -30,8 +32,9 @@ func newProposeCommand() *cobra.Command {
 		Long: `Propose a value for a slot, and print the slot's decided value. Exactly one
 proposal wins a slot, even when several carry the same value.
 
-A VALUE of - is read from standard input. Put -- before SLOT if it or the VALUE
-may start with -. Give a --key of your own if this process may be killed.
+A VALUE of - is read from standard input. A pipe is refused if it is empty, or its
+producer is seen to fail. Put -- before SLOT if it or the VALUE may start with -.
+Give a --key of your own if this process may be killed.
 
 Exit codes:
   0  this proposal won
@@ -68,6 +71,7 @@ func readValue(ctx context.Context, stdin io.Reader, arg string) ([]byte, error)
 	if arg != "-" {
 		return []byte(arg), nil
 	}
+	failure := producer.Watch()
 	value, err := io.ReadAll(io.LimitReader(stdin, topology.MaxValue+1))
 	if len(value) > topology.MaxValue {
 		return nil, fmt.Errorf("standard input has more than %d bytes; store it elsewhere, and propose its hash or address", topology.MaxValue)
@@ -76,8 +80,22 @@ func readValue(ctx context.Context, stdin io.Reader, arg string) ([]byte, error)
 	case <-ctx.Done():
 		return nil, errors.New("interrupted while reading the value; nothing was proposed")
 	case <-time.After(signalLag):
-		return value, err
 	}
+	if err := failure(); err != nil {
+		return nil, fmt.Errorf("the value may be cut short, since its producer %w; nothing was proposed", err)
+	} else if len(value) == 0 && isPipe(stdin) {
+		return nil, errors.New(`the pipe is empty, as it is if its producer has failed; nothing was proposed. For the empty value, give "" in place of -`)
+	}
+	return value, err
+}
+
+func isPipe(r io.Reader) bool {
+	file, isFile := r.(*os.File)
+	if !isFile {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode()&os.ModeNamedPipe != 0
 }
 
 func (o *proposeOptions) propose(cmd *cobra.Command, slot string, value []byte) error {
