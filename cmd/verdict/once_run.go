@@ -22,9 +22,6 @@ const (
 	// runPoll is how often a caller who waits asks whether the runner lives.
 	runPoll = 2 * time.Second
 
-	// recordPatience is for how long a runner tries to record its run, unless --timeout is given.
-	recordPatience = 30 * time.Second
-
 	exitStatusFormat = "exit status %d"
 )
 
@@ -54,7 +51,8 @@ every caller prints its standard output, of up to 64 MiB, and exits 0. If it
 exits with 1 to 127, every caller exits with that code.
 
 A caller waits for as long as the runner lives, or for --timeout if that is given.
-In an outage the runner tries for 30 s to begin or record its run, or likewise for --timeout.
+If an outage leaves its claim in doubt, or its run unrecorded, the runner waits
+for the cluster until it is stopped, or likewise for --timeout.
 COMMAND has its fencing number in VERDICT_FENCE. It is passed the runner's SIGINT,
 SIGTERM, SIGHUP, SIGQUIT, SIGUSR1 and SIGUSR2. Unless it succeeds, all that it has
 started is ended with it, or with its runner.
@@ -98,8 +96,8 @@ func (o *onceRunOptions) run(cmd *cobra.Command, name string, command []string) 
 	}
 	defer c.Close()
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // a reader that has gone must not cost the result. To ignore the signal would pass that on to the command.
-	r := &runner{client: c, name: name, command: command, stdout: cmd.OutOrStdout(), stopped: cmd.Context(),
-		releaseOn: o.releaseOn, lease: lease, patience: recordPatience}
+	r := &runner{client: c, name: name, command: command, stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr(), stopped: cmd.Context(),
+		releaseOn: o.releaseOn, lease: lease, patience: untilStopped}
 	opts = append(opts, client.KeepRecording(r.isPatient))
 
 	waiting := cmd.Context()
@@ -121,7 +119,7 @@ func (o *onceRunOptions) run(cmd *cobra.Command, name string, command []string) 
 			return r.report(result, err)
 		case !inDoubtSince.IsZero() && errors.Is(err, client.ErrUnavailable) && !inProgress:
 			// A claim that got no answer may still win, and only a runner that lives can withdraw it.
-			if waiting.Err() == nil && time.Since(inDoubtSince) < r.patience {
+			if waiting.Err() == nil && r.waitsOn(inDoubtSince, "its claim may still win") {
 				continue
 			}
 			return exit(exitUnknown, fmt.Errorf("%w%s\nThe command has not run. If the outage lasts, its claim may still win, and NAME then needs a takeover", err, o.hint()))

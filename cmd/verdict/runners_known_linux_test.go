@@ -7,25 +7,18 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"syscall"
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/lab/known"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
 
-func TestKnownIssueAJobsChildrenOutliveARunnerThatIsKilledWithItsKeeper(t *testing.T) {
-	// The runner is stopped first, so that neither of the two can act on the other's death. The child pays only after both have died.
-	const job = `(for i in $(seq 600); do test -e go && echo paid >&2 && break; sleep 0.1; done) >/dev/null &
+func TestKnownIssueANewChildOutlivesARunnerThatIsKilledWithItsKeeper(t *testing.T) {
+	// The keeper is stopped, so that it has not seen the child. That pays only after both have died.
+	const job = `kill -STOP $PPID; sleep 0.2; (for i in $(seq 600); do test -e go && echo paid >&2 && break; sleep 0.1; done) >/dev/null &
 		echo $PPID >&2; wait`
 	s := runners(t)(t, job, "once", "run", "pay")
-	var keeper int
-	if _, err := fmt.Fscanln(s.stderr, &keeper); err != nil {
-		t.Fatal(err)
-	}
-	if err := errors.Join(s.Process.Signal(syscall.SIGSTOP), syscall.Kill(keeper, syscall.SIGKILL), s.Process.Kill()); err != nil {
-		t.Fatal(err)
-	}
+	s.killWith(s.keeper())
 	_ = s.Wait()
 	if err := os.WriteFile(s.Dir+"/go", nil, 0o600); err != nil {
 		t.Fatal(err)

@@ -543,6 +543,8 @@ Found in release 0.2.0:
 - [During an upgrade, a withdrawn token won at an old node](withdrawn-token-won-at-an-old-node.md)
 - [The runners' witness swallowed signals](a-witness-swallowed-signals.md)
 - [The mended middleware erred in three new ways](the-mended-middleware-erred-anew.md)
+- [A producer that failed decided half a value](a-failed-producer-decided-half-a-value.md)
+- [A command's children outlived a runner that was killed with its keeper](children-outlived-runner-and-keeper.md)
 - [During a service's upgrade, an old instance refused a repeated upload](an-old-instance-refused-a-repeated-upload.md)
 - [Express stored an outer timeout's answer, and stopped a pipe at a hang-up](express-stored-an-outer-timeout.md)
 - [`/proc` hid a leader's command from its runner](proc-hid-a-leaders-command.md)

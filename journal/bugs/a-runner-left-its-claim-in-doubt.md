@@ -6,6 +6,8 @@
 
 **Cause.** The runner gave its claim 5 s and its withdrawal 5 s.
 
-**Fix.** While a claim is in doubt it goes on for 30 s, or for `--timeout`. After a longer outage it says that the name may need a takeover. A process that has exited can withdraw nothing, so that much remains.
+**Fix.** While a claim is in doubt, or a run is unrecorded, it goes on until it is stopped, or for `--timeout`. At first that was 30 s by default, which only moved the bug to longer outages.
+If it gives up, it says that the name may need a takeover. A process that has exited can withdraw nothing, so that much remains.
+To leave a process behind for that was not built: the caller has asked for an end, and a container or a service would end that process too.
 
-**Test.** The script `once-run-outage`. **Cost.** In an outage a runner exits later.
+**Test.** The script `once-run-outage`, and `TestARunnerOutlastsALongOutage`. **Cost.** A runner that owes something stays for as long as the outage, and says so after 30 s.

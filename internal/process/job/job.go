@@ -1,7 +1,8 @@
 // Package job runs a command for "verdict once run" and "verdict leader run", and owns every process that it starts.
 //
 // A runner that is killed can clean nothing up, and a process can leave its group and its session. So the command is the child of
-// a keeper (keeper_unix.go), which adopts the command's orphans and ends them all if the runner dies. If the keeper dies, the runner does that.
+// a keeper (keeper_unix.go), which adopts the command's orphans and ends them all if the runner dies. If the keeper dies, the runner does that,
+// and if both die, the kernel does (tripwire_linux.go).
 // Only Linux lets a process adopt and find its descendants. Elsewhere a job is its command, and the group that the command leads.
 package job
 

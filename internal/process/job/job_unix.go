@@ -177,4 +177,4 @@ func (j *Job) WasInterrupted() bool {
 func (j *Job) End(grace time.Duration) bool { return j.tree.Load().end(grace) }
 
 // Leave lets the processes that are left outlive the runner.
-func (j *Job) Leave() { _ = j.keeper.Process.Kill() } // it may have exited
+func (j *Job) Leave() { _, _ = j.lifeline.Write([]byte{0}) } // the keeper may have exited

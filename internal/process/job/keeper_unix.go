@@ -50,7 +50,7 @@ func Keep() {
 	os.Exit(0)
 }
 
-// keep returns once no process of the job is left.
+// keep returns once no process of the job is left, or the runner lets them go.
 func keep(lifeline *os.File) {
 	runtime.LockOSThread() // the command ends with the thread that has started it
 	signals, runner, reports := catchSignals(), os.Getppid(), json.NewEncoder(lifeline)
@@ -74,9 +74,11 @@ func keep(lifeline *os.File) {
 		_, _ = syscall.Setsid()
 	}
 	_, _ = os.Stdin.Close(), os.Stdout.Close() // which are the job's alone
+	wires := tripwires{}
+	look := time.NewTimer(wires.update())
 	_ = reports.Encode(report{Pid: command.Pid})
 
-	empty, abandoned := make(chan struct{}), make(chan struct{})
+	empty, isLetGo := make(chan struct{}), make(chan bool, 1)
 	all := tree{root: os.Getpid(), command: command.Pid, ownGroup: o.OwnGroup, empty: empty, exited: new(atomic.Bool)}
 	go func() {
 		defer close(empty)
@@ -86,8 +88,8 @@ func keep(lifeline *os.File) {
 		})
 	}()
 	go func() {
-		defer close(abandoned)
-		_, _ = io.Copy(io.Discard, lifeline) // until the runner has died
+		_, err := lifeline.Read(make([]byte, 1)) // which fails once the runner has died
+		isLetGo <- err == nil
 	}()
 	for {
 		select {
@@ -95,8 +97,14 @@ func keep(lifeline *os.File) {
 			if os.Getppid() == runner && slices.Contains(stopSignals, s) {
 				_ = syscall.Kill(runner, s.(syscall.Signal))
 			}
-		case <-abandoned:
-			all.end(o.Grace)
+		case <-look.C:
+			look.Reset(wires.update())
+		case letGo := <-isLetGo:
+			if letGo {
+				wires.removeAll()
+			} else {
+				all.end(o.Grace)
+			}
 			return
 		case <-empty:
 			return
