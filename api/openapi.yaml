@@ -194,6 +194,7 @@ paths:
         - $ref: "#/components/parameters/TakeOverAfter"
         - {name: heartbeat, in: query, description: "ID.NUMBER. The caller lives for as long as beats of that id list that number. It goes with `lease`.", schema: {type: string}}
         - {name: lease, in: query, description: "For how long the heartbeat may be silent, from 100ms to 168h.", schema: {type: string}, example: 30s}
+        - {name: Verdict-Last-Fence, in: header, description: "Claim no run with a higher fencing number, and answer as a GET does instead. The proxy sends it, so that a late copy can do nothing after a 202.", schema: {type: integer, minimum: 1}}
         - $ref: "#/components/parameters/RunWait"
       responses:
         "201": {$ref: "#/components/responses/Run"}

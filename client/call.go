@@ -238,6 +238,7 @@ func (call *call) forget(a *attempt) {
 // fail ends an attempt without an answer. The call moves on, unless another attempt is still on time.
 func (call *call) fail(a *attempt, cause error) {
 	a.call = nil
+	call.recall(a)
 	call.cause = fmt.Errorf("%s: %w", a.link.address, cause)
 	call.sent = call.sent || a.id != 0
 	call.request.Wait = 0 // the next attempt does not wait, so that it is answered soon; Client.Wait asks again
@@ -266,6 +267,9 @@ func (call *call) answer(a *attempt, reply stream.Reply, now time.Time) {
 		call.deny(because(ErrDenied, errors.New(reply.Value)))
 	default:
 		beaten := call.beatenBy(a, now)
+		if reply.Outcome != stream.Won {
+			call.recall(call.attempts...)
+		}
 		call.end(reply, nil)
 		call.client.probes.spare += sparePerAnswer
 		if call.client.hedges.spare += sparePerAnswer; len(beaten) > 0 {
@@ -279,6 +283,15 @@ func (call *call) answer(a *attempt, reply stream.Reply, now time.Time) {
 		}
 	}
 	call.endBackoff(reply.Outcome)
+}
+
+// recall cancels the copies of a claim that nodes still have. A frozen node would otherwise carry one out as it wakes, when the name may be free.
+func (call *call) recall(attempts ...*attempt) {
+	for _, a := range attempts {
+		if web := call.request.Web; web != nil && web.Claims && a.id != 0 && a.link.pending[a.id] == a {
+			a.link.conn.Send(stream.Call{ID: a.id, Kind: stream.Cancel})
+		}
+	}
 }
 
 // giveUp ends a call that has no answer, for the given reason.

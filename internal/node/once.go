@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync"
 	"time"
@@ -36,7 +37,11 @@ type Visitor struct {
 	Owner once.Owner
 	// MayPropose is asked before each proposal.
 	MayPropose func(slot string) error
+	// LastFence is [stream.OnceCall.LastFence].
+	LastFence int
 }
+
+var errBeyondLastFence = errors.New("the claim would need a higher fencing number than its request allows")
 
 // ServeOnce carries out a request for a name, by the call with an id. It also returns how many records it has passed.
 // A long log is read only once at this node: a later call begins near its end.
@@ -50,6 +55,9 @@ func (n *Node) ServeOnce(ctx context.Context, v Visitor, name, digest, id string
 	}
 	first := c.Next
 	answer, err := c.Serve(onceNode{chainSlots{n, ctx}, v}, r)
+	if err == errBeyondLastFence {
+		return n.ServeOnce(ctx, v, name, digest, c.ID, once.Request{Op: once.Look, TakeOverAfter: r.TakeOverAfter})
+	}
 	return answer, c.Next - first, err
 }
 
@@ -78,12 +86,22 @@ func (o onceNode) Propose(slot, value string) (chain.Slot, error) {
 		return chain.Slot{}, errLate
 	} else if err := o.visitor.MayPropose(slot); err != nil {
 		return chain.Slot{}, err
+	} else if o.isBeyondLastFence(value) {
+		return chain.Slot{}, errBeyondLastFence
 	}
 	found, err := o.slots.start([]Request{o.offer(slot, value)})(0)
 	if found.Value == value {
 		o.visitor.Stored(slot, value)
 	}
 	return found, err
+}
+
+func (o onceNode) isBeyondLastFence(value string) bool {
+	if o.visitor.LastFence == 0 {
+		return false
+	}
+	r, isRecord := once.Decode(value, 0, once.Record{})
+	return isRecord && r.Kind == once.Claim && r.Fence > o.visitor.LastFence
 }
 
 func (o onceNode) Wait(slot string, wait silence.Duration) (chain.Slot, error) {

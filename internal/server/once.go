@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"net/http"
+	"strconv"
 	"unicode/utf8"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -67,6 +68,11 @@ func readOnceCall(r *http.Request, name string, body []byte) (stream.OnceCall, *
 		call.Token = rand.Text()
 	case stream.OnceKinds[call.As] != once.Result && !utf8.Valid(body):
 		return call, problem.BadRequest.Because("a message must be UTF-8. Nothing was recorded")
+	}
+	if text := r.Header.Get(stream.LastFenceHeader); text != "" {
+		if call.LastFence, err = strconv.Atoi(text); err != nil || call.LastFence < 1 {
+			return call, problem.BadRequest.Because("%s must be a fencing number, which is at least 1. Nothing was done", stream.LastFenceHeader)
+		}
 	}
 	call.Body = string(body)
 	return call, nil

@@ -142,7 +142,7 @@ type LeaderAnswer struct {
 
 // Request returns the call's request, whose answer is a [LeaderAnswer].
 func (c LeaderCall) Request() *Request {
-	r := &Request{Method: string(c.Op), Target: c.target, Header: restating(c.Name), Slot: chain.Terms(c.Name), Decode: func(_ int, body []byte) (any, bool) {
+	r := &Request{Method: string(c.Op), Target: c.target, Header: restating(c.Name), Slot: chain.Terms(c.Name), Claims: c.Op == LeaderCampaign, Decode: func(_ int, body []byte) (any, bool) {
 		var answer LeaderAnswer
 		var has struct{ Held *bool }
 		ok := json.Unmarshal(body, &answer) == nil && json.Unmarshal(body, &has) == nil && has.Held != nil

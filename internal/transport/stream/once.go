@@ -26,6 +26,8 @@ const (
 	MinLease, MaxLease = 100 * time.Millisecond, 7 * 24 * time.Hour
 	// MaxOnceWait is the longest that one request is held.
 	MaxOnceWait = time.Minute
+	// LastFenceHeader has [OnceCall.LastFence]. It is no parameter, since a node of 0.4.0 would refuse that.
+	LastFenceHeader = "Verdict-Last-Fence"
 )
 
 // OnceOp is what a OnceCall does. It is the request's method.
@@ -58,6 +60,8 @@ type OnceCall struct {
 	TakeOver                                      int
 	TakeOverAfter, Lease, Wait                    time.Duration
 	Body                                          string // of an end
+	// LastFence, unless 0, is the highest fencing number for which a begin may claim. One that would need a higher is answered as a look is.
+	LastFence int
 }
 
 // fields returns the call's parameters by their names.
@@ -210,9 +214,11 @@ func (a OnceAnswer) ForJSON() any {
 
 // Request returns the call's request, whose answer is a [OnceAnswer].
 func (c OnceCall) Request() *Request {
-	r := &Request{Method: string(c.Op), Target: c.target, Header: restating(c.Name), Body: c.Body, Slot: once.Slot(c.Name, 0), Decode: c.Op.decode}
+	r := &Request{Method: string(c.Op), Target: c.target, Header: restating(c.Name), Body: c.Body, Slot: once.Slot(c.Name, 0), Claims: c.Op == OnceBegin, Decode: c.Op.decode}
 	if c.Op == OnceEnd {
 		r.Header.Set("Idempotency-Key", c.Run) // which tells a balancer that it may be sent on a shared connection
+	} else if c.LastFence > 0 {
+		r.Header.Set(LastFenceHeader, strconv.Itoa(c.LastFence))
 	}
 	return r
 }

@@ -18,6 +18,8 @@ type Request struct {
 	Body   string
 	// Slot is the name by which the request finds its nodes.
 	Slot string
+	// Claims says that a late copy could win a run or a term, although its caller has been told that another has it.
+	Claims bool
 	// Patience is how much longer than others it may take before it is late.
 	Patience time.Duration
 	// Decode returns the answer in a success, and whether that is one which a node would give.

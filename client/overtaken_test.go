@@ -1,0 +1,74 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// The caller of the proxy is told that another is at work, so it has nothing to withdraw.
+func TestACopyThatCouldStillClaimIsCancelledOnceAnotherHasLost(t *testing.T) {
+	for answer, call := range map[string]func(*Client) error{
+		`202 {"state":"in progress","fence":1}`: func(c *Client) error {
+			_, err := c.RelayOnce(context.Background(), stream.OnceCall{Op: stream.OnceBegin, Name: "pay", Token: strings.Repeat("t", 32)})
+			return err
+		},
+		`200 {"term":1,"held":true,"holder":"other"}`: func(c *Client) error {
+			_, err := c.RelayLeader(context.Background(), stream.LeaderCall{Op: stream.LeaderCampaign, Name: "shard", Holder: "me", Token: strings.Repeat("t", 32), Lease: time.Hour})
+			return err
+		},
+	} {
+		var copies, held atomic.Int32
+		withDialer(t, func(context.Context, string, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			go func() {
+				defer far.Close()
+				r, err := http.ReadRequest(bufio.NewReader(far))
+				if err != nil {
+					return
+				}
+				_, _ = io.Copy(io.Discard, r.Body)
+				status, body, _ := strings.Cut(answer, " ")
+				if r.URL.Path == stream.Path {
+					status, body = "404", ""
+				} else if copies.Add(1) == 1 {
+					held.Add(1)
+					defer held.Add(-1)
+					_, _ = io.Copy(io.Discard, far)
+				}
+				fmt.Fprintf(far, "HTTP/1.0 %s\r\nVerdict-Cluster: %s\r\n\r\n%s", status, strings.Repeat("1", 32), body)
+			}()
+			return near, nil
+		}, func(t *testing.T, c *Client) {
+			began := time.Now()
+			err := call(c)
+			if synctest.Wait(); err != nil || held.Load() > 0 || time.Since(began) > 2*time.Second {
+				t.Errorf("after %v, %s: %v, and %d of %d copies are still held", time.Since(began), answer, err, held.Load(), copies.Load())
+			}
+		})
+	}
+}
+
+func TestARelayedBeginMayClaimOnlyTheRunThatComesNext(t *testing.T) {
+	answers := map[string]string{"1": `{"state":"released","fence":2}`, "3": `{"state":"in progress","fence":3,"overdue":true}`, "4": `{"state":"in progress","fence":4}`}
+	var bounds []string
+	withAnswers(t, func(r *http.Request) (int, string) {
+		bounds = append(bounds, r.Header.Get(stream.LastFenceHeader))
+		return http.StatusOK, answers[r.Header.Get(stream.LastFenceHeader)]
+	}, func(t *testing.T, c *Client) {
+		answer, err := c.RelayOnce(t.Context(), stream.OnceCall{Op: stream.OnceBegin, Name: "pay", Token: strings.Repeat("t", 32), TakeOverAfter: time.Minute})
+		if err != nil || answer.Fence != 4 || strings.Join(bounds, " ") != "1 3 4" {
+			t.Errorf("got %+v and %v, after copies for the runs %q", answer, err, bounds)
+		}
+	})
+}
