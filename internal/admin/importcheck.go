@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/verdict-project/verdict/internal/core/chain"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -174,8 +173,8 @@ func (c *Checked) cutTrims() error {
 			return err
 		}
 	}
-	c.plan.retirements = slices.DeleteFunc(c.plan.retirements, func(n Note) bool { return chain.IsTrim(n.Retired.Span) })
-	cut := slices.DeleteFunc(trims.Cut(c.plan.retired), func(span stream.Span) bool { return !chain.IsTrim(span.Span) })
+	c.plan.retirements = slices.DeleteFunc(c.plan.retirements, func(n Note) bool { return isTrim(*n.Retired) })
+	cut := slices.DeleteFunc(trims.Cut(c.plan.retired), func(span stream.Span) bool { return !isTrim(span) })
 	c.trimmed = stream.SetOf(cut, seal.Retired)
 	for _, span := range stream.SpansOf(c.trimmed) {
 		c.plan.trims = append(c.plan.trims, Note{Retired: &span})

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -185,6 +186,16 @@ func TestATrimIsImportedOnlyUpToTheLastBatchOfTheInput(t *testing.T) {
 		file := fmt.Sprintf(`{"verdict_export":"header"}%[1]s{"slot":"c\u001f%s","value":"v","key":"chain"}%[1]s%[3]s%[1]s{"verdict_export":"trailer","lines":2}`, "\n", last, trim)
 		if err := checkAndLoad(t, importer, file); err != nil || bound != want {
 			t.Errorf("with the slot %s it trims before %q: %v", last, bound, err)
+		}
+	}
+}
+
+func TestTheMarkerOfOneBatchIsImportedOnlyBeforeALaterBatch(t *testing.T) {
+	const marker = `{"retired":{"name":"c\u001fb0000000000000005"}}`
+	for last, want := range map[int]bool{4: false, 5: false, 6: true} {
+		file := fmt.Sprintf(`{"verdict_export":"header"}%[1]s%[3]s%[1]s{"slot":"c\u001fb%016[2]x","value":"v","key":"chain"}%[1]s{"verdict_export":"trailer","lines":2}`, "\n", last, marker)
+		if steps, err := stepsOfImport(t, file); err != nil || slices.Contains(steps, "retire") != want || !slices.Contains(steps, "decide") {
+			t.Errorf("with the batch %d it does %v: %v", last, steps, err)
 		}
 	}
 }

@@ -12,7 +12,8 @@ import (
 // A trim is known to every group, and the batch that it keeps only to the chain's own. So an export, a backup or the disks that remain
 // may have the one without the other. A chain with no batch beyond its trim has no head, and takes no entry, for ever.
 //
-// So a trim goes into another cluster only as far as the last batch that goes with it.
+// So a trim goes into another cluster only as far as the last batch that goes with it. A reader whom a trim overtakes may learn only that
+// one batch is retired. That marker counts as a trim too.
 
 // Trims has the trims among some retired spans, and the last batch that was seen of each of their chains.
 type Trims map[string]*trim // by the prefix of the chain's batches
@@ -23,11 +24,26 @@ type trim struct{ bound, last string }
 func TrimsAmong(retired []stream.Span) Trims {
 	trims := Trims{}
 	for _, span := range retired {
-		if known := trims[span.Prefix]; chain.IsTrim(span.Span) && (known == nil || known.bound < span.Bound) {
-			trims[span.Prefix] = &trim{bound: span.Bound}
+		if batches, bound := trimOf(span); batches != "" && (trims[batches] == nil || trims[batches].bound < bound) {
+			trims[batches] = &trim{bound: bound}
 		}
 	}
 	return trims
+}
+
+// trimOf returns the prefix of the batches that a span trims, or "", and the slot from which on one of those must be left.
+func trimOf(span stream.Span) (batches, bound string) {
+	if chain.IsTrim(span.Span) {
+		return span.Prefix, span.Bound
+	} else if name, _ := chain.Of(span.Prefix); span.Kind == seal.KindSlot && IsTrimmable(span.Prefix) {
+		return span.Prefix[:len(name)+2], span.Prefix + "0"
+	}
+	return "", ""
+}
+
+func isTrim(span stream.Span) bool {
+	batches, _ := trimOf(span)
+	return batches != ""
 }
 
 // IsTrimmable reports whether a slot is a batch of a chain, and not of an election.
@@ -57,8 +73,8 @@ func (t Trims) Wanting() (slots []string) {
 
 // Overreaches reports whether a span is a trim that would leave its chain no batch.
 func (t Trims) Overreaches(span stream.Span) bool {
-	known := t[span.Prefix]
-	return known != nil && chain.IsTrim(span.Span) && span.Bound > known.last
+	batches, bound := trimOf(span)
+	return t[batches] != nil && bound > t[batches].last
 }
 
 // Cut returns spans with each trim ending before the last batch of its chain, and without those of a chain that has none.
@@ -66,6 +82,8 @@ func (t Trims) Cut(spans []stream.Span) (cut []stream.Span) {
 	for _, span := range spans {
 		if known := t[span.Prefix]; !t.Overreaches(span) {
 			cut = append(cut, span)
+		} else if span.Kind == seal.KindSlot {
+			continue
 		} else if span.Span = seal.Before(span.Prefix, known.last); known.last != "" && !slices.Contains(cut, span) {
 			cut = append(cut, span)
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/core/chain"
 	"github.com/verdict-project/verdict/internal/core/claim"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -41,6 +42,13 @@ func (n *Node) WithHolders(ctx context.Context, after string, page []replica.Ent
 		whole = append(whole, e)
 	}
 	return whole, nil
+}
+
+// IsVoidedHolder reports whether a sealed slot and a value are what [Node.WithHolders] adds to an export.
+func (n *Node) IsVoidedHolder(ctx context.Context, slot, value string) (bool, error) {
+	firstIntent := slot + "00000000"
+	missing, err := claim.MissingHolders(n.ClaimSlots(ctx, func() {}), "", []string{firstIntent}, true)
+	return missing[firstIntent] == chain.Op{Slot: slot, Value: value}, err
 }
 
 type claimSlots struct {

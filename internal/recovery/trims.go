@@ -46,6 +46,7 @@ func (l lastBatches) outside(markers *seal.Markers) (slots []string) {
 // cutTrims sets [Plan.Untrimmed], and takes those out of the plan's other spans. A trim that had only been sealed has deleted nothing, and is not cut.
 func (p *Plan) cutTrims(surveys []*Survey) {
 	all := slices.Concat(p.Retired, p.Sealed)
+	all = slices.DeleteFunc(all, func(span stream.Span) bool { return span.Kind == seal.KindSlot }) // on a disk, such a marker was ordered
 	trims := admin.TrimsAmong(all)
 	for _, s := range surveys {
 		for _, slot := range s.LastBatches {

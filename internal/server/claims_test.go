@@ -238,6 +238,16 @@ func TestASealsCountAndListingHaveTheHolderThatItOvertook(t *testing.T) {
 	a.order("/v1/books/seal?prefix=day/", "").has(string(counted))
 }
 
+func TestAHolderThatASealOvertookIsNoConflictForAnImport(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	a.importSlots("day/1\x1fc00000000", sharedFate("0")+"A", sharedFate("0"), sharedWin(""))
+	a.finishOrder("seal", "day/")
+	a.importSlots("day/1\x1fc", sharedWin("A"))
+	a.importAnswer("day/1\x1fc", sharedWin("B")).has(`"conflicts":["day/1\u001fc"]`)
+	a.importAnswer("day/2\x1fc", sharedWin("A")).has(`"conflicts":["day/2\u001fc"]`)
+}
+
 func (m *member) importSlots(slotsAndValues ...string) {
 	m.t.Helper()
 	m.importAnswer(slotsAndValues...).has(`"conflicts":[]`)

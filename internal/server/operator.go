@@ -20,6 +20,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/chain"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/cmdtoken"
@@ -176,6 +177,18 @@ func (a *api) groupOf(w http.ResponseWriter, r *http.Request) (uint32, bool) {
 	return uint32(group), true
 }
 
+// listForExport reads a page again if a trim has overtaken one of its batches, since it then lacks the later one that the trim has kept.
+func (a *api) listForExport(ctx context.Context, r node.Range) (found node.Listing, err error) {
+	const tries = 3
+	for range tries {
+		found, err = a.node.Records().List(ctx, r)
+		if err != nil || !slices.ContainsFunc(stream.SpansOf(found.Retired), func(s stream.Span) bool { return chain.Cuts(s.Span) }) {
+			break
+		}
+	}
+	return found, err
+}
+
 func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
 	group, ok := a.groupOf(w, r)
 	if !ok {
@@ -197,7 +210,7 @@ func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
-	found, err := a.node.Records().List(r.Context(), node.Range{Group: group, Prefix: prefix, After: query.Get("after")})
+	found, err := a.listForExport(r.Context(), node.Range{Group: group, Prefix: prefix, After: query.Get("after")})
 	if err == nil {
 		found.Decisions, err = a.node.Records().WithDoubts(r.Context(), found.Decisions)
 	}
@@ -341,6 +354,13 @@ func (a *api) restore(ctx context.Context, d admin.Decision) (outcome node.Outco
 				return node.Lost, nil
 			}
 			return node.Unavailable, errors.New(result.Reason)
+		case node.Sealed:
+			if holds, err := a.node.IsVoidedHolder(ctx, d.Slot, d.Value); err != nil {
+				return node.Unavailable, err
+			} else if holds {
+				return node.Won, nil
+			}
+			return node.Sealed, nil
 		default:
 			return result.Outcome, nil
 		}

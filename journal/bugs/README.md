@@ -463,6 +463,9 @@ Found in release 0.2.0:
 - [An import took doubled text, and half a pipe](import-took-doubled-text-and-dead-pipes.md)
 - [`retire --slot` cut a chain or an election](one-retired-slot-cut-a-chain.md)
 - [A withdrawn claim of `once` won later](withdrawn-claim-won-later.md)
+- [One trim made every backup unrestorable](a-trim-made-backups-unrestorable.md)
+- [An import called a holder that a seal had voided a conflict](import-called-a-voided-holder-a-conflict.md)
+- [The marker of one batch killed an imported chain](one-batchs-marker-killed-a-chain.md)
 - [Doubled text passed for an export of 0.1.0](doubled-text-passed-for-an-old-export.md)
 - [A withdrawal bound a name to the empty request](withdrawal-bound-the-empty-request.md)
 - [With clocks that differed, `once` took over from live owners](skewed-clocks-took-over-live-owners.md)
