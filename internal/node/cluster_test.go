@@ -41,6 +41,7 @@ type member struct {
 	disk       *pebblefs.Mem
 	fs         vfs.FS // disk, or a wrapper of it
 	counterDir string
+	stateDirs  []string
 	trustDisk  bool
 	unstamped  bool
 	metrics    *prometheus.Registry
@@ -122,7 +123,7 @@ func (c *cluster) start(nodes ...int) {
 		if m.metrics, m.listener = prometheus.NewRegistry(), listener; err == nil {
 			m.Node, err = node.Start(node.Config{
 				Map: file, Name: self.Name, Dir: "/data", PeerListener: listener, FS: m.fs, CounterDir: m.counterDir, TrustDisk: m.trustDisk,
-				Unstamped: m.unstamped || c.unstamped, Metrics: m.metrics, Dial: m.dial, Guard: c.guard(self.Name),
+				Unstamped: m.unstamped || c.unstamped, Metrics: m.metrics, Dial: m.dial, Guard: c.guard(self.Name), StateDirs: m.stateDirs,
 			})
 		}
 		if err != nil {

@@ -22,4 +22,4 @@ Such a node now holds stamps in memory, shows them, and stores them once it can.
 
 ## What remains
 
-That proof is lost if the witness restarts before its disk works again. Each of the three steps of a proof also takes one flush.
+That proof was lost if the witness restarted, [which is mended](a-witness-lost-its-proof-at-a-restart.md). Each of the three steps of a proof takes one flush.

@@ -189,7 +189,7 @@ type host struct {
 }
 
 func openHost(n *machine, m *metrics) (*host, error) {
-	began := time.Now()
+	began, kept := time.Now(), n.showKeptProof()
 	s, layout, err := n.openStore()
 	if errors.Is(err, store.ErrDamaged) {
 		s, layout, err = n.openStore() // which sets the damaged files aside
@@ -202,7 +202,7 @@ func openHost(n *machine, m *metrics) (*host, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	h := &host{node: n, metrics: m, store: s, diskID: diskID, began: began, groups: make([]atomic.Pointer[group], len(layout.Groups)), fault: make(chan error, 1)}
-	if h.stamps, err = newStampBook(h); err != nil {
+	if h.stamps, err = newStampBook(h, kept); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	n.gate.use(h.stamps)

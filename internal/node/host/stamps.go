@@ -2,17 +2,17 @@ package host
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/stamps"
 	"github.com/verdict-project/verdict/internal/core/wire"
-	"github.com/verdict-project/verdict/internal/sleep"
+	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
@@ -35,6 +35,8 @@ type gate struct {
 	passing sync.RWMutex
 	// book is that of the store which was open last. Without one the node has no replica, and lets everything pass.
 	book atomic.Pointer[stampBook]
+	// kept, unless it is nil, is shown while there is no book: see witness.go.
+	kept atomic.Pointer[greetings]
 	// proof is why the store must next open as behind, if it must. Only the goroutine that opens the store uses it.
 	proof string
 }
@@ -55,7 +57,10 @@ type stampBook struct {
 
 	mu      sync.Mutex
 	keeper  *stamps.Keeper
-	unsaved bool // it holds stamps in memory alone
+	unsaved bool     // it holds stamps that the store lacks
+	peers   []uint32 // whose stamps it may hold, in order
+	// toKeep has the next content of each of the node's evidence.ProofFiles.
+	toKeep []chan []evidence.HeldStamp
 
 	// Only the flusher uses these: when the book was last taken to be saved, and whether it has been saved since the store opened.
 	taken   time.Time
@@ -64,15 +69,30 @@ type stampBook struct {
 
 // greetings is a book whose given stamps are durable, and the encoded greeting for each peer that has been given one from it.
 type greetings struct {
-	book    stamps.Book
+	of      func(peer uint32) stamps.Greeting
 	encoded sync.Map
 }
 
-func newStampBook(h *host) (*stampBook, error) {
+func newStampBook(h *host, kept []evidence.HeldStamp) (*stampBook, error) {
 	book, err := h.store.Stamps(cmp.Or(uint64(h.diskID), rand.Uint64()|1))
 	b := &stampBook{host: h, keeper: stamps.Start(book)}
-	b.greetings.Store(&greetings{book: book})
+	b.greetings.Store(&greetings{of: book.Greeting})
+	for range h.node.cfg.Store.ProofFiles() {
+		b.toKeep = append(b.toKeep, make(chan []evidence.HeldStamp, 1))
+	}
+	for _, held := range kept {
+		b.notePeer(held.Peer)
+	}
+	hearAgain(b.keeper, kept)
+	b.holdInMemory()
 	return b, err
+}
+
+// notePeer needs b.mu.
+func (b *stampBook) notePeer(peer uint32) {
+	if i, known := slices.BinarySearch(b.peers, peer); !known {
+		b.peers = slices.Insert(b.peers, i, peer)
+	}
 }
 
 // use must come before any replica of the book's store starts.
@@ -85,16 +105,18 @@ func (g *gate) use(b *stampBook) {
 // Greeting implements peer.Gate.
 func (g *gate) Greeting(to uint32) string {
 	if b := g.book.Load(); b != nil {
-		return b.greeting(to)
+		return b.greetings.Load().to(to)
+	}
+	if kept := g.kept.Load(); kept != nil {
+		return kept.to(to)
 	}
 	return ""
 }
 
-func (b *stampBook) greeting(to uint32) string {
-	all := b.greetings.Load()
+func (all *greetings) to(to uint32) string {
 	encoded, ok := all.encoded.Load(to)
 	if !ok {
-		encoded = string(all.book.Greeting(to).Append(nil))
+		encoded = string(all.of(to).Append(nil))
 		all.encoded.Store(to, encoded)
 	}
 	return encoded.(string)
@@ -117,7 +139,7 @@ type admission struct {
 	admitted bool
 }
 
-// admits reports whether a connection's messages count. A node that sends no greeting has no open store.
+// admits reports whether a connection's messages count. A node whose greeting is missing, or names no disk, has no open store.
 //
 // A connection that was admitted stays so while it names the same disk. The other lane may have overtaken it, but
 // no snapshot can go on with a connection that has carried more since.
@@ -142,6 +164,7 @@ func (b *stampBook) admits(from *peer.Visitor) bool {
 // hear reports whether a greeting is sound. If it disproves this node's disk, the host stops.
 func (b *stampBook) hear(from uint32, theirs stamps.Greeting) bool {
 	b.mu.Lock()
+	b.notePeer(from)
 	finding := b.keeper.Hear(from, theirs)
 	b.mu.Unlock()
 	if finding == stamps.Disproved {
@@ -186,35 +209,15 @@ func (b *stampBook) saved(book *stamps.Book) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.keeper.Saved(*book)
-	b.written = true
-	b.greetings.Store(&greetings{book: *book})
-	if b.unsaved {
-		b.unsaved = false
+	b.greetings.Store(&greetings{of: book.Greeting})
+	inFiles := b.unsaved
+	if b.unsaved = false; inFiles {
 		b.holdInMemory() // those that came while the book was being written
 	}
-}
-
-// holdInMemory has the node hold the stamps that it has heard, though it cannot store them. It needs b.mu.
-//
-// Its peers then give it further ones, so it has proof against them for as long as it runs. It gives no stamp itself, so rule 1 holds, and no
-// honest disk is disproved. A restart loses only these stamps, and the node then holds what it would have held without them.
-func (b *stampBook) holdInMemory() {
-	if book, news := b.keeper.Next(nil, 0); news {
-		b.keeper.Saved(book)
-		b.unsaved = true
-		b.greetings.Store(&greetings{book: book})
+	if !b.unsaved && (inFiles || !b.written) {
+		b.keep(nil) // which at first gives the files their room
 	}
-}
-
-// witnessWithoutDisk keeps the node a witness while its disk is full or hangs, until ctx ends.
-func (h *host) witnessWithoutDisk(ctx context.Context) {
-	for sleep.For(ctx, stampInterval/2) {
-		if h.full() || h.flusher.running() > stampInterval {
-			h.stamps.mu.Lock()
-			h.stamps.holdInMemory()
-			h.stamps.mu.Unlock()
-		}
-	}
+	b.written = true
 }
 
 // heedProof prepares the next opening of a store that was disproved. Its replicas must have stopped. What they have
