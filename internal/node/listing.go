@@ -193,7 +193,7 @@ func (rd *RecordReader) resolve(ctx context.Context, e *replica.Entry) (retired 
 
 const (
 	topicExcerpt = "excerpt"
-	// An excerpt ends once it reaches either of these.
+	// An excerpt ends once its entries reach either of these, or its markers the second.
 	excerptEntries = 1000
 	excerptBytes   = 256 << 10
 )
@@ -245,6 +245,24 @@ func (rd *RecordReader) retiredIn(r Range, upTo string) (found *seal.Markers, _ 
 	return found.With(meeting...), err
 }
 
+// lastAmongRetired returns the name with which an excerpt must end so that it has few enough markers, or "" if there is no need.
+func (rd *RecordReader) lastAmongRetired(r Range) (last string) {
+	markers, _ := rd.node.replicas.Markers(r.Group) // the scan fails too
+	if markers.Retired().Len() < excerptBytes>>10 {
+		return ""
+	}
+	size := 0
+	for m := range markers.Retired().All {
+		if names, _ := m.Span.Range(); names.From > r.After && strings.HasPrefix(m.Span.Prefix, r.Prefix) {
+			if size += stream.SizeOf(m.Span); size > excerptBytes {
+				return last
+			}
+			last = names.From
+		}
+	}
+	return ""
+}
+
 // excerptOf encodes the first entries that scan finds in an encoded Range.
 func (rd *RecordReader) excerptOf(question []byte, scan func(Range, func(replica.Entry) bool) (replica.Attestation, error)) ([]byte, error) {
 	r := wire.NewReader(question)
@@ -256,17 +274,28 @@ func (rd *RecordReader) excerptOf(question []byte, scan func(Range, func(replica
 	var entries []byte
 	limit := min(cmp.Or(uint64(asked.Limit), excerptEntries), excerptEntries)
 	count, more, upTo := uint64(0), false, ""
+	last, reached := rd.lastAmongRetired(asked), ""
+	add := func(e replica.Entry) {
+		entries, reached = e.Record.Append(wire.AppendString(entries, e.Slot)), e.Slot
+		count++
+	}
 	attestation, err := scan(asked, func(e replica.Entry) bool {
-		if more = count == limit || len(entries) >= excerptBytes; !more {
-			entries = e.Record.Append(wire.AppendString(entries, e.Slot))
-			count++
-		} else {
+		if last != "" && e.Slot > last {
+			return false
+		} else if more = count == limit || len(entries) >= excerptBytes; more {
 			upTo = e.Slot
+		} else {
+			add(e)
 		}
 		return !more
 	})
 	if err != nil {
 		return nil, err
+	}
+	if last != "" && !more {
+		if more, upTo = true, last+"\x00"; reached != last {
+			add(replica.Entry{Slot: last}) // an excerpt goes as far as its last entry, and this one says that nothing is held there
+		}
 	}
 	retired, err := rd.retiredIn(asked, upTo) // after the scan, which a retirement may overtake
 	return append(wire.AppendUint(retired.Append(wire.AppendBool(attestation.Append(nil), more)), count), entries...), err

@@ -58,7 +58,10 @@ func (rd *RecordReader) TablePiece(ctx context.Context, group uint32, after stri
 func (rd *RecordReader) appendDecided(ctx context.Context, to []byte, excerpts []excerpt) (_ []byte, next string, err error) {
 	var unusual []replica.Entry
 	var places []int // in to, where each of those belongs
-	retired := excerpts[0].retired.Retired()
+	var retired *seal.Markers
+	for _, e := range excerpts {
+		retired = retired.Merge(e.retired.Retired())
+	}
 	to = slices.Grow(to, len(excerpts[0].sorted))
 	next, err = mergeSorted(excerpts, func(slot string, records [][]byte) error {
 		if topology.CheckStored(slot) != nil || retired.Stage(slot) == seal.Retired {
@@ -142,7 +145,7 @@ func mergeSorted(excerpts []excerpt, visit func(slot string, records [][]byte) e
 	}
 }
 
-// gatherSorted returns the first records from a slot on, of a majority that has retired the same. Each excerpt has all the markers of its replica as retired.
+// gatherSorted returns the first records from a slot on, of a majority that has retired the same. An excerpt's markers cover those of its entries that are retired.
 func (rd *RecordReader) gatherSorted(ctx context.Context, group uint32, from string) ([]excerpt, error) {
 	question := wire.AppendString(wire.AppendUint(nil, uint64(group)), from)
 	return rd.gather(group, func(holder uint32) excerptReply {
@@ -156,7 +159,11 @@ func (rd *RecordReader) gatherSorted(ctx context.Context, group uint32, from str
 		if e.more && size == 0 {
 			r.Fail()
 		}
-		return excerptReply{e, holder, cmp.Or(err, r.Finish()), e.retired.Retired().Digest()}
+		kind := e.retired.Retired().Digest()
+		if r.Len() > 0 {
+			kind = seal.Digest(r.Text())
+		}
+		return excerptReply{e, holder, cmp.Or(err, r.Finish()), kind}
 	})
 }
 
@@ -166,8 +173,14 @@ func (rd *RecordReader) answerSorted(to, question []byte) ([]byte, error) {
 	if err := r.Finish(); err != nil {
 		return nil, err
 	}
-	entries, more, markers, attestation, err := rd.node.replicas.Sorted(to, group, from)
-	return wire.AppendWord(markers.Append(wire.AppendBool(attestation.Append(entries), more)), uint64(len(entries))), err
+	entries, more, retired, lately, attestation, err := rd.node.replicas.Sorted(to, group, from)
+	b := wire.AppendBool(attestation.Append(entries), more)
+	if rd.node.Map().Level >= topology.MarkerPartsLevel {
+		b = wire.AppendString(lately.Append(b), string(retired.Digest()))
+	} else {
+		b = retired.Append(b)
+	}
+	return wire.AppendWord(b, uint64(len(entries))), err
 }
 
 // askInBulk asks a question whose answer is large.

@@ -87,6 +87,7 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 		if err != nil {
 			return page, problem.Unavailable.Because("%v; ask again with the same cursor", err)
 		}
+		size += bytesOfMarkers(found.Retired.Since(retired))
 		retired = retired.Merge(found.Retired)
 		for _, span := range found.HalfRetired {
 			part, _ := span.Under(q.Prefix)
@@ -121,6 +122,13 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 func bytesOf(found node.Listing) (size int) {
 	for _, entry := range found.Decisions {
 		size += len(entry.Slot) + len(entry.Record.Proposal.Value)
+	}
+	return size + bytesOfMarkers(found.Retired)
+}
+
+func bytesOfMarkers(markers *seal.Markers) (size int) {
+	for m := range markers.All {
+		size += stream.SizeOf(m.Span)
 	}
 	return size
 }

@@ -15,4 +15,4 @@ A pull's digest could not show that progress, because it also covers seals, whic
 
 ## What remains
 
-Seals still travel whole with the last page, and the answers for listings, feeds and backups carry all the markers that concern them. Those fail from 8 MiB on.
+Seals still travelled whole, as did the markers in listings, feeds and backups. [Their fix](seals-and-listed-retirements-outgrew-a-message.md) has replaced this one.

@@ -18,7 +18,7 @@ const (
 	Level = 6
 	// RecordsLevel brought the kinds of record for once and elections that release 0.4.0 would misread.
 	RecordsLevel = 6
-	// MarkerPartsLevel brought retired markers that travel in parts, and the digest of them in the question for a piece.
+	// MarkerPartsLevel brought markers that travel in parts, and digests in their place.
 	MarkerPartsLevel = 6
 	// DeepTurnLevel brought the turns by which a slot passes over more than two seats.
 	DeepTurnLevel = 6

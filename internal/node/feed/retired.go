@@ -1,17 +1,21 @@
 package feed
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync"
 
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/node/markersets"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // retirements is the retired spans that a node knows of. A replica has the marker before it deletes a record, so every
 // answer about records bears the markers as they were afterwards. A watcher is given them before its next cursor.
 type retirements struct {
+	sets *markersets.Sets
+
 	mu      sync.Mutex
 	all     *seal.Markers            // half-retired spans are only Sealed, and those that a wider seal covers only Closed
 	strict  *seal.Markers            // all, without the names that a loose span may have left to some groups
@@ -89,16 +93,19 @@ func (rs *retirements) appendAnswer(b []byte, heard uint64) []byte {
 	if heard == rs.version {
 		news = nil
 	}
-	return news.Append(wire.AppendWord(b, rs.version))
+	return rs.sets.Append(wire.AppendWord(b, rs.version), news)
 }
 
-func (rs *retirements) readAnswer(r *wire.Reader, from uint32) {
-	version, news := r.Word(), seal.ReadMarkers(r)
+// readAnswer fails if the retirements could not be fetched. The rest of the answer must then not be used.
+func (rs *retirements) readAnswer(ctx context.Context, r *wire.Reader, from uint32) error {
+	version := r.Word()
+	news, err := rs.sets.Read(ctx, r, from, rs.get())
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	if rs.merge(news); news != nil {
 		rs.heard[from] = version
 	}
+	return err
 }
 
 // retiredNews returns the spans that the watcher has yet to be given. They are those that a listing of its prefix names.

@@ -62,7 +62,7 @@ type subscriber struct {
 func newSource(m *mesh.Mesh, replicas *host.Replicas) *source {
 	s := &source{mesh: m, replicas: replicas, wake: make(chan struct{}, 1)}
 	s.reading, s.waiting = make(chan struct{}, maxReading), make(chan struct{}, maxWaiting)
-	s.retired.merged, s.retired.heard = map[uint32]*seal.Markers{}, map[uint32]uint64{}
+	s.retired.sets, s.retired.merged, s.retired.heard = replicas.MarkerSets(), map[uint32]*seal.Markers{}, map[uint32]uint64{}
 	m.RPC.Handle(topicSubscribe, s.subscribe)
 	m.RPC.Handle(topicNames, s.inTurn(s.answerNames))
 	m.RPC.Handle(topicRecords, s.inTurn(s.answerRecords))
@@ -258,7 +258,7 @@ func (f *Feed) ask(ctx context.Context, id uint32, topic string, question []byte
 	if topic == topicNames { // whose many strings are soon dropped
 		r = wire.NewSharingReader(body, string(body))
 	}
-	f.source.retired.readAnswer(&r, id)
+	unfetched := f.source.retired.readAnswer(ctx, &r, id)
 	read(&r)
-	return cmp.Or(err, r.Finish())
+	return cmp.Or(err, unfetched, r.Finish())
 }

@@ -350,10 +350,9 @@ func sizeOf(entries []replica.Entry) (size int) {
 func (p *blankPage) Finish(out *mesh.Batch) {
 	if p.err == nil && p.group.enter() {
 		p.group.replica.CompletePage(p.Page)
-		retired := p.group.replica.Markers().Retired()
-		if p.group.mu.Unlock(); p.group.fitMarkers(out, &p.Message, retired) {
-			transmit(out, p.group.id, &p.Message)
-		}
+		p.group.mu.Unlock()
+		p.group.splitMarkers(&p.Message)
+		transmit(out, p.group.id, &p.Message)
 	}
 }
 

@@ -35,9 +35,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node/copying"
 	"github.com/verdict-project/verdict/internal/node/gossip"
+	"github.com/verdict-project/verdict/internal/node/markersets"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/store"
 )
@@ -78,6 +80,7 @@ type machine struct {
 	gate          gate
 	inquiries     sync.Map // the latest inquiry, by node
 	damage        damage
+	markerSets    *markersets.Sets
 	ranWithoutTLS atomic.Bool // as the store has noted
 	wasFull       atomic.Bool // at the last attempt to open the store
 	// wasOpen is set once the store has opened.
@@ -96,9 +99,8 @@ func New(m *mesh.Mesh, keeper *gossip.Keeper, cfg Config) *Replicas {
 	n.conditions.said.Store(&map[uint32]saidCondition{})
 	n.replicas = &Replicas{node: n, opened: make(chan struct{})}
 	n.replicas.metrics = newMetrics(n.replicas, cfg.Metrics)
+	n.markerSets = markersets.New(m, func() bool { return n.Map().Level >= topology.MarkerPartsLevel })
 	m.RPC.Handle(topicCopies, n.answerCopies)
-	m.RPC.Handle(topicHasRetired, n.hearHasRetired)
-	m.RPC.Handle(topicRetiredPart, n.hearRetiredPart)
 	m.RPC.Handle(topicRetired, n.answerRetired)
 	m.RPC.Handle(copying.TopicNews, n.hearNews)
 	m.RPC.HandleBulk(copying.TopicPiece, n.answerPiece)

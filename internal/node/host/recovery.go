@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -109,7 +110,7 @@ func (m merger) mergePage(ctx context.Context, source uint32) (more bool, err er
 	if err != nil {
 		return false, err
 	}
-	remains, newRecords, page, markers, err := decodeSurvivorPage(answer)
+	remains, newRecords, page, markers, err := m.readPage(ctx, source, answer)
 	if err != nil {
 		return false, err
 	}
@@ -168,21 +169,22 @@ func (n *machine) answerSurvivor(question []byte) ([]byte, error) {
 	}
 	b := wire.AppendBool(wire.AppendUint(nil, uint64(min(before.Remains(), since.Remains()))), newRecords)
 	b = wire.AppendBool(wire.AppendString(b, string(page.Next)), page.End)
-	b = markers.Merge(disk.Markers().Retired()).Beyond(known).Append(b)
+	b = n.markerSets.Append(b, markers.Merge(disk.Markers().Retired()).Beyond(known))
 	for _, entry := range page.Entries {
 		b = entry.Record.Append(wire.AppendString(b, entry.Slot))
 	}
 	return b, nil
 }
 
-func decodeSurvivorPage(b []byte) (remains replica.Remains, newRecords bool, page replica.Changes, markers *seal.Markers, err error) {
+func (m merger) readPage(ctx context.Context, source uint32, b []byte) (remains replica.Remains, newRecords bool, page replica.Changes, markers *seal.Markers, err error) {
 	r := wire.NewReader(b)
 	remains, newRecords = replica.Remains(r.UpTo(uint64(replica.AllRemains))), r.Bool()
-	page.Next, page.End, markers = replica.Cursor(r.Text()), r.Bool(), seal.ReadMarkers(&r)
+	page.Next, page.End = replica.Cursor(r.Text()), r.Bool()
+	markers, err = m.node.markerSets.Read(ctx, &r, source, m.disk.Markers())
 	for r.Len() > 0 {
 		page.Entries = append(page.Entries, replica.Entry{Slot: r.Text(), Record: paxos.ReadRecord(&r)})
 	}
-	return remains, newRecords, page, markers, r.Finish()
+	return remains, newRecords, page, markers, cmp.Or(err, r.Finish())
 }
 
 // NewRecordsKey names a store's note that a group may hold records which were made under a cluster's id, though its

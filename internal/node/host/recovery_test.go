@@ -39,7 +39,7 @@ func TestAReplicaThatIsStillMergingSaysThatItHasCopiedANewVote(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if remains, newRecords, _, _, err := decodeSurvivorPage(answer); err != nil || remains != replica.OwnRemains || newRecords != copied {
+		if remains, newRecords, _, _, err := (merger{group: g}).readPage(t.Context(), g.node.ID, answer); err != nil || remains != replica.OwnRemains || newRecords != copied {
 			t.Errorf("copied %t: the page has remains %d and new records %t: %v", copied, remains, newRecords, err)
 		}
 		if err := (merger{group: g}).noteNewRecords(); err != nil {

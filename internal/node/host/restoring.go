@@ -23,16 +23,19 @@ const settlePatience = 5 * time.Second
 
 var errRangeBusy = errors.New("its replica has written among those slots meanwhile")
 
-// Sorted is [store.Group.AppendSorted] on the disk of a replica that has caught up. The markers are as they were afterwards.
-func (rs *Replicas) Sorted(to []byte, id uint32, from string) (entries []byte, more bool, markers *seal.Markers, w replica.Attestation, err error) {
+// Sorted is [store.Group.AppendSorted] on the disk of a replica that has caught up. Retired is as it was afterwards. Lately is the part of
+// that which may hold some of the entries.
+func (rs *Replicas) Sorted(to []byte, id uint32, from string) (entries []byte, more bool, retired, lately *seal.Markers, w replica.Attestation, err error) {
 	w, err = rs.backed(id, func(g *group) error {
 		return g.host.repair.ReadInTurn(func(pause func()) (err error) {
+			before := g.disk.Markers().Retired()
 			entries, more, err = g.disk.AppendSorted(to, from, pause)
-			markers = g.disk.Markers()
+			retired = g.disk.Markers().Retired()
+			lately = retired.Since(before)
 			return err
 		})
 	})
-	return entries, more, markers, w, err
+	return entries, more, retired, lately, w, err
 }
 
 // Load makes sound decisions durable at a replica that has caught up, but for [store.Filling.Others]. The attestation is taken

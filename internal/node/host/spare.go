@@ -23,7 +23,7 @@ const retiredBytes = 256 << 10
 func (n *machine) answerRetired(question []byte) (b []byte, _ error) {
 	for r := wire.NewReader(question); r.Len() > 0 && len(b) < retiredBytes; {
 		markers, _ := n.replicas.Markers(r.Uint32()) // a node without that replica has none
-		b = markers.Retired().Beyond(seal.Digest(r.Text())).Append(b)
+		b = n.markerSets.Append(b, markers.Retired().Beyond(seal.Digest(r.Text())))
 	}
 	return b, nil
 }
@@ -42,7 +42,8 @@ func (h *host) retireSpare(ctx context.Context, byHolder map[uint32][]uint32) er
 		for i := 0; r.Len() > 0 && i < len(byHolder[holder]); i++ {
 			disk := h.store.Group(byHolder[holder][i])
 			had := disk.Markers()
-			if markers := had.Merge(seal.ReadMarkers(&r).Retired()); markers != had {
+			theirs, err := h.node.markerSets.Read(ctx, &r, holder, had.Retired())
+			if markers := had.Merge(theirs.Retired()); err == nil && markers != had {
 				news = append(news, store.Update{Group: disk, Batch: replica.Batch{Markers: markers}})
 			}
 		}

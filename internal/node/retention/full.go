@@ -47,7 +47,7 @@ type retiredQuestion struct {
 // answerRetired returns the encoded markers of the retirements that the asker may lack.
 func (k *Coordinator) answerRetired(q retiredQuestion) ([]byte, error) {
 	markers, _ := k.replicas.Markers(q.Group) // without a replica it has none
-	return markers.Retired().Beyond(seal.Digest(q.Digest)).Append(nil), nil
+	return k.replicas.MarkerSets().Append(nil, markers.Retired().Beyond(seal.Digest(q.Digest))), nil
 }
 
 // catchUpWhileFull fetches the retirements whose loan this node has missed, as when it was away. A full node takes in no
@@ -81,7 +81,11 @@ func (k *Coordinator) missed(ctx context.Context, group uint32, own *seal.Marker
 			continue
 		}
 		encoded, err := ask[[]byte](ctx, k, id, topicRetired, retiredQuestion{group, []byte(own.Digest())}, mesh.RPCTimeout)
-		all, silent[id] = all.Merge(decodeMarkers(encoded)), err != nil
+		r := wire.NewReader(encoded)
+		if theirs, unfetched := k.replicas.MarkerSets().Read(ctx, &r, id, own); unfetched == nil && r.Finish() == nil {
+			all = all.Merge(theirs)
+		}
+		silent[id] = err != nil
 	}
 	return all.Since(own)
 }

@@ -186,6 +186,9 @@ func (s Span) Under(prefix string) (Span, bool) {
 	}
 }
 
+// SizeOf returns about how many bytes a span takes in a message.
+func SizeOf(span seal.Span) int { return len(span.Prefix) + len(span.Bound) + 16 }
+
 // HalfRetiredAbove returns the loose spans that begin above a prefix, and of whose names under it some may have been deleted, while other
 // groups keep theirs: see [seal.Markers.HalfRetired].
 func HalfRetiredAbove(prefix string, set *seal.Markers) (spans []Span) {
