@@ -107,13 +107,6 @@ func TestKnownIssueLossyNodesAreNotPassedOverWhileLargeValuesFillSlowLinks(t *te
 	})
 }
 
-// Each page of a scan finds its place in every table again, one read after another. That brings half as many records as are decided meanwhile.
-func TestKnownIssueARefillFromDisksWithSlowReadsFallsBehind(t *testing.T) {
-	var behind error
-	onWires(t, 3, 1, func(t *testing.T, w *wired) { behind = w.catchUpOnSlowReads(w.wipe) })
-	known.Issue(t, behind)
-}
-
 // A stall is known only once it has ended. So if a node's first lasts over a second on most of its links, the calls behind it get 429.
 func TestKnownIssueLinksThatAllStallPassForAnOverload(t *testing.T) {
 	var shed error

@@ -52,3 +52,13 @@ func TestACatchUpUnderLoadEndsThoughEveryReadIsSlow(t *testing.T) {
 		}
 	})
 }
+
+func TestARefillUnderLoadEndsThoughEveryReadIsSlow(t *testing.T) {
+	heavy.Skip(t)
+	t.Parallel()
+	onWires(t, 3, 1, func(t *testing.T, w *wired) {
+		if err := w.catchUpOnSlowReads(w.wipe); err != nil {
+			t.Error(err)
+		}
+	})
+}

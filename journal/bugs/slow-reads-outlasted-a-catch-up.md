@@ -15,7 +15,11 @@ On the simulated clock it shows in seconds. Three nodes decide 300 slots of 1 KB
 **The cause was that a page's records were read one after another,** at its source and again where it was merged. That is five a second, and the group wrote 300.
 Once one read has taken 10 ms, the next 256 now go to the disk together (`store/overlap.go`). A quick disk is read as before, with no goroutine. The two ends were changed together, so we do not know the source's share.
 
-## What remains
+## A refill
 
-A refill scans its source. It gained 150 records a second at first, and 70 after three minutes, in pages of about 250. By reading, each page finds its place in every table anew, one read after another, and the tables grow in number.
-A piece of a shipment would be larger, but one that takes over a second to read is taken for lost. The cure is for the store's iterator to open its tables together, and for a source to say that it is still at work. Neither is built.
+A refill scans its source. It gained 150 records a second at first, and 70 after three minutes, in pages of about 250. Each page found its place in every table anew, one read after another, and the tables grow in number.
+
+Once that has taken 10 ms, the store's next iterators open their tables together, each with a read that is long enough for its share of a page (`runs/iterator.go`). A page then costs one or two reads' time, however many tables there are.
+So a piece of a shipment also comes before it is taken for lost. On a quick disk it costs two looks at the clock.
+
+**The test.** `TestARefillUnderLoadEndsThoughEveryReadIsSlow`, in which the node has 30 s.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/store/codec"
 )
@@ -112,15 +113,31 @@ type Iterator struct {
 	err     error
 }
 
+// slowOpening is the time in which a quick disk finds the place in every run.
+const slowOpening = 10 * time.Millisecond
+
 // Iterate returns the group's records from the given slot on. Close the iterator before releasing the view.
+//
+// Each run costs a read. On a slow disk, a scan in pages would spend all its time on those, and fall behind the group's writes.
+// So once a disk has been slow they go to it together, and are long enough for a page.
 func (v *View) Iterate(group uint32, from string) *Iterator {
-	it := &Iterator{err: v.err}
+	all := make([]*run, 0, 32)
 	for i := range slices.Backward(v.stack) {
-		it.include(&v.stack[i], group, span{from: from}, false)
+		all = append(all, &v.stack[i])
 	}
-	for _, r := range v.baseOf[group] {
-		it.include(r, group, span{from: from}, false)
+	all = append(all, v.baseOf[group]...)
+	it, began, slow := &Iterator{err: v.err}, time.Now(), &v.set.opensSlowly
+	if len(all) == 0 || it.err != nil {
+		return it
 	}
+	if slow.Load() {
+		it.includeAtOnce(all, group, span{from: from})
+	} else {
+		for _, r := range all {
+			it.include(r, group, span{from: from}, false)
+		}
+	}
+	slow.Store(time.Since(began) >= slowOpening)
 	return it
 }
 
@@ -129,14 +146,40 @@ func (it *Iterator) include(r *run, group uint32, within span, merging bool) {
 	if it.err != nil {
 		return
 	}
-	c := spareCursors.Get().(*cursor)
-	c.open(nil, group, 0, 0, firstRead)
+	c := newCursor(r, group, within, firstRead)
 	if c.merging = merging; merging {
 		c.step = longestRead
 	}
+	it.take(c, c.next())
+}
+
+// includeAtOnce is include for some runs, the newest first.
+func (it *Iterator) includeAtOnce(all []*run, group uint32, within span) {
+	cursors, found := make([]*cursor, len(all)), make([]bool, len(all))
+	step := min(max(firstRead, 2*longestRead/int64(len(all))), longestRead)
+	var reads sync.WaitGroup
+	for i, r := range all {
+		c := newCursor(r, group, within, step)
+		cursors[i] = c
+		reads.Go(func() { found[i] = c.next() })
+	}
+	reads.Wait()
+	for i, c := range cursors {
+		it.take(c, found[i])
+	}
+}
+
+func newCursor(r *run, group uint32, within span, step int64) *cursor {
+	c := spareCursors.Get().(*cursor)
+	c.open(nil, group, 0, 0, step)
 	within.from = max(within.from, r.from)
-	c.later, c.within, c.skip = r.files[r.seek(within.from):], within, true
-	if c.next() {
+	c.later, c.within, c.skip, c.merging = r.files[r.seek(within.from):], within, true, false
+	return c
+}
+
+// take adds a cursor, if it has found a first record.
+func (it *Iterator) take(c *cursor, found bool) {
+	if found {
 		it.cursors, it.words = append(it.cursors, c), append(it.words, 0)
 	} else {
 		it.retire(c)

@@ -81,6 +81,8 @@ type Set struct {
 	working turn // held during a step of maintenance
 	handles handles
 	allOpen atomic.Bool // see KeepOpen
+	// opensSlowly says that the last iterator took long to find its places.
+	opensSlowly atomic.Bool
 
 	namesMu sync.Mutex
 	names   map[string]bool // of the tables that are in a view or are being written
