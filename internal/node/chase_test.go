@@ -31,6 +31,24 @@ func TestARebootedNodeOutrunsABusyGroupFarAway(t *testing.T) {
 	})
 }
 
+// The group writes over 3 MB in each round trip of node 2, which is more than the widest page.
+func TestARebootedNodeOutrunsAGroupThatFillsSeveralPagesInARoundTrip(t *testing.T) {
+	heavy.Skip(t)
+	onWires(t, 3, 1, func(t *testing.T, w *wired) {
+		w.cards[2].delay.Store(int64(300 * time.Millisecond))
+		defer w.offer(200, 12*time.Second, []int{0, 1}, values(64_000))()
+		time.Sleep(time.Second)
+		w.stop(2)
+		w.reboot(2)
+		time.Sleep(time.Second)
+		w.start(2)
+		time.Sleep(9 * time.Second)
+		if err := w.members[2].Replicas().Ready(); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestAFormerHolderErasesWhatIsRetiredWhileItKeepsAGroup(t *testing.T) {
 	t.Parallel()
 	onWires(t, 5, 1, func(t *testing.T, w *wired) {

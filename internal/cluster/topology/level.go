@@ -20,6 +20,8 @@ const (
 	RecordsLevel = 6
 	// MarkerPartsLevel brought markers that travel in parts, and digests in their place.
 	MarkerPartsLevel = 6
+	// PageTrainLevel brought several pages for one pull.
+	PageTrainLevel = 6
 	// DeepTurnLevel brought the turns by which a slot passes over more than two seats.
 	DeepTurnLevel = 6
 	// StarvedLevel brought the word that a node only votes, and how long each waits for its processor.

@@ -7,6 +7,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/byslot"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node/copying"
 	"github.com/verdict-project/verdict/internal/node/mesh"
 	"github.com/verdict-project/verdict/internal/node/reading"
 	"github.com/verdict-project/verdict/internal/store"
@@ -146,6 +147,7 @@ func (g *group) unpin(p *pin) {
 type lookup struct {
 	group *group
 	event func(*mesh.Batch) // runs with the group entered
+	then  func(*mesh.Batch) // if set, follows likewise, even if the event does not run
 	asker mesh.Ticket       // if set, is refused should the event never run
 	// needed is set if no other replica can take this one's place, so that a late result is better than none.
 	needed bool
@@ -216,6 +218,9 @@ func (l *lookup) conclude(out *mesh.Batch, found bool) {
 	for _, p := range l.pins {
 		l.group.unpin(p)
 	}
+	if l.then != nil {
+		l.then(out)
+	}
 }
 
 func (l *lookup) refuse(out *mesh.Batch) {
@@ -255,13 +260,17 @@ type blankPage struct {
 	replica.Message
 	joined bool // it may hold several of the store's pages
 	err    error
+
+	have   replica.Summary
+	chase  chase
+	before int // the pages of its train that have gone
 }
 
 // A replica fetches one page at a time. If its group decides more in that time than a page holds, as in an overload or
 // over a long link, it never reaches the end of its source's change log, and so never votes. Such a replica is
 // therefore sent up to joinedPages as one, as far as they fit into the bytes of one and are read within joinPatience.
-// Both bounds double while the group writes more than half as fast as the replica copies. A scan's pages are then joined too,
-// since new names may sort last. A wide page leaves room for the other pages in the link's queue.
+// Both bounds at least double while the group writes more than half as fast as the replica copies. A scan's pages are then joined too,
+// since new names may sort last. A wide page leaves room for the other pages in the link's queue. Beyond mostWidening, see pagetrain.go.
 const (
 	joinedPages  = 16
 	joinedBytes  = 256 << 10
@@ -293,23 +302,25 @@ func (c chase) next(at, head uint64) chase {
 	if c.at > 0 && at > c.at {
 		copied = at - c.at
 	}
-	if copied > 0 && 2*(head-c.head) > copied {
-		c.widening *= 2
+	if written := head - c.head; copied > 0 && 2*written > copied {
+		c.widening *= int(min(2+written/copied, mostWidening))
 	}
-	return chase{at: at, head: head, widening: min(max(c.widening, 1), mostWidening)}
+	return chase{at: at, head: head, widening: min(max(c.widening, 1), mostWidening*longestTrain)}
 }
 
 func (p *blankPage) Read() { p.read(func() {}) }
 
 func (p *blankPage) read(pause func()) {
-	g, have, page, began := p.group, replica.Summary(p.Page.Next), &p.Page.Changes, time.Now()
-	if *page, p.err = g.disk.ReadPage(p.Pull.After, have, false, pause); p.err == nil && p.joined {
-		stored, _ := g.chases.LoadAndDelete(p.To)
-		last, _ := stored.(chase)
-		now := last.next(g.disk.PlaceInLog(p.Pull.After))
-		if p.join(have, now.widening, began); !page.End {
-			now.sent = len(page.Entries)
-			g.chases.Store(p.To, now)
+	g, page, began := p.group, &p.Page.Changes, time.Now()
+	p.have = replica.Summary(page.Next)
+	if *page, p.err = g.disk.ReadPage(p.Pull.After, p.have, false, pause); p.err == nil && p.joined {
+		if stored, _ := g.chases.LoadAndDelete(p.To); p.before == 0 {
+			last, _ := stored.(chase)
+			p.chase = last.next(g.disk.PlaceInLog(p.Pull.After))
+		}
+		if p.join(p.have, min(p.chase.widening, mostWidening), began); !page.End {
+			p.chase.sent += len(page.Entries)
+			g.chases.Store(p.To, p.chase)
 		}
 	}
 	if p.err != nil {
@@ -319,12 +330,12 @@ func (p *blankPage) read(pause func()) {
 
 // join adds the store's next pages to the first.
 func (p *blankPage) join(have replica.Summary, widening int, began time.Time) {
-	page, bytes := &p.Page.Changes, joinedBytes
+	page, bytes, after := &p.Page.Changes, joinedBytes, p.Pull.After
 	if widening > 1 {
 		bytes = max(bytes, min(widening*joinedBytes, mostWidening*joinedBytes-p.group.node.Links.BulkBacklog(p.To)))
 	}
 	for count, size := 1, sizeOf(page.Entries); p.err == nil && count < widening*joinedPages; count++ {
-		if size == 0 || size+size/count > bytes || page.End || widening == 1 && store.Scanning(page.Next) || time.Since(began) > joinPatience {
+		if !p.getsOn(after) || size+size/count > bytes || page.End || widening == 1 && store.Scanning(page.Next) || time.Since(began) > joinPatience {
 			break
 		}
 		var next replica.Changes
@@ -333,8 +344,18 @@ func (p *blankPage) join(have replica.Summary, widening int, began time.Time) {
 			break
 		}
 		next.Entries = append(page.Entries, next.Entries...)
-		*page = next
+		after, *page = page.Next, next
 	}
+}
+
+// getsOn reports whether the page has records, or has at least passed over changes after a cursor that its receiver does not need.
+func (p *blankPage) getsOn(after replica.Cursor) bool {
+	if len(p.Page.Entries) > 0 {
+		return true
+	}
+	was, _ := p.group.disk.PlaceInLog(after)
+	now, _ := p.group.disk.PlaceInLog(p.Page.Next)
+	return was > 0 && now > was
 }
 
 // sizeOf returns about how many bytes some entries take in a page.
@@ -348,11 +369,20 @@ func sizeOf(entries []replica.Entry) (size int) {
 }
 
 func (p *blankPage) Finish(out *mesh.Batch) {
-	if p.err == nil && p.group.enter() {
-		p.group.replica.CompletePage(p.Page)
+	if p.err != nil {
+		return
+	}
+	next := p.follower() // while the page has all its markers
+	if !p.group.enter() {
+		return
+	}
+	p.group.replica.CompletePage(p.Page)
+	p.group.mu.Unlock()
+	p.group.splitMarkers(&p.Message)
+	copying.Car{Follows: p.before > 0, Followed: next != nil}.Label(&p.Message)
+	if transmit(out, p.group.id, &p.Message); next != nil && p.group.enter() { // so its host has yet to wait for its tasks
+		p.group.host.Go(next.sendWhenRoom)
 		p.group.mu.Unlock()
-		p.group.splitMarkers(&p.Message)
-		transmit(out, p.group.id, &p.Message)
 	}
 }
 

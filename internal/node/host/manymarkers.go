@@ -11,8 +11,13 @@ import (
 // A page carries every marker that its receiver may lack, and those can outgrow a message. It then names a set of them
 // (package markersets), in the field that had the pull's digest. Until the receiver has fetched that set, it takes the page for lost.
 
-// MarkerSets returns the node's.
-func (rs *Replicas) MarkerSets() *markersets.Sets { return rs.node.markerSets }
+// MarkerSets returns the node's, or nil if there is no node.
+func (rs *Replicas) MarkerSets() *markersets.Sets {
+	if rs == nil {
+		return nil
+	}
+	return rs.node.markerSets
+}
 
 // splitMarkers is the last step before a page is sent.
 func (g *group) splitMarkers(m *replica.Message) {
