@@ -282,3 +282,71 @@ func TestCallersWhoWaitForEachAnswerAreServedInOrder(t *testing.T) {
 		atMost(t, "the longest wait", calls.longest, 1600*time.Millisecond)
 	})
 }
+
+func TestNewRequestsAreInTimeSoonAfterASurgeThoughNodesShed(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		const capacity = 200
+		s.asRequests()
+		s.set(behaviour{cost: 5 * time.Second / capacity, room: 250 * time.Millisecond})
+		surge := s.offer(3*capacity, 3*time.Second, forever)
+		soon := s.offer(capacity/2, time.Second, forever)
+		after := s.offer(capacity/2, 5*time.Second, forever)
+		after.Wait()
+		soon.Wait()
+		atMost(t, "late calls from a second after the surge, of 500", after.late, 20) // usually none
+		surge.Wait()
+	})
+}
+
+func TestTheSurvivorsOfAFreezeAreAskedAboutOnceForEachCall(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		const rate, seconds = 4, 10
+		thaw := make(chan struct{})
+		s.set(behaviour{thaw: thaw}, 0, 1, 2)
+		s.set(refusing, 3, 4)
+		s.offer(rate, 3*time.Second, DefaultTimeout)
+		s.tallies()
+		calls := s.offer(rate, seconds*time.Second, DefaultTimeout)
+		got := s.tallies()
+		const trialsAndPings = 2 * 3 // in a second, at both
+		atMost(t, "refusals", got[3].refused+got[4].refused, (rate+trialsAndPings)*seconds)
+		s.set(usual)
+		close(thaw)
+		atMost(t, "the last answer after the thaw", calls.drain(), 600*time.Millisecond)
+	})
+}
+
+func TestRequestsPauseForLongerWhileANodeShedsThemAll(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.asRequests()
+		s.set(shedding)
+		calls := s.offer(20, 3*time.Second, forever)
+		s.tallies()
+		time.Sleep(10 * time.Second)
+		for _, node := range s.tallies() {
+			atMost(t, "refusals in 10 s, of which ten may be of pings", node.refused, 25)
+		}
+		s.set(usual)
+		atMost(t, "the last answer after the overload", calls.drain(), time.Second)
+	})
+}
+
+func TestCallersWhoBeginTogetherAndWaitForEachAnswerDoNotStarveEachOther(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		const capacity, callers = 200, 400
+		s.asRequests()
+		s.set(behaviour{cost: 5 * time.Second / capacity, room: 250 * time.Millisecond})
+		s.offer(capacity/2, time.Second, forever) // so that they pass for a surge
+		calls, end := new(load), time.Now().Add(20*time.Second)
+		for i := range callers {
+			calls.Go(func() {
+				for n := 0; time.Now().Before(end); n++ {
+					if _, err := s.Propose(t.Context(), strconv.Itoa(n*callers+i), nil); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		calls.Wait()
+	})
+}

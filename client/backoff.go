@@ -46,16 +46,37 @@ func (call *call) backOff() {
 // stoppedWith returns the group whose backoff takes the calls of another. Groups that have stopped because the same nodes have gone
 // will return together, so they share one, and its trials.
 func (c *lane) stoppedWith(group int) int {
+	if !c.hasLostMajority(group) {
+		return group
+	}
+	return slices.IndexFunc(c.layout.holders, func(others []*link) bool { return isSubset(others, c.holders(group)) })
+}
+
+// hasLostMajority reports whether most of a group's nodes have failed or are mute, though the client has known them.
+func (c *lane) hasLostMajority(group int) bool {
 	holders, gone := c.holders(group), 0
 	for _, l := range holders {
 		if l.pings.count > 0 && (l.fault != nil || l.muteFor() > maxRoundTrip) {
 			gone++
 		}
 	}
-	if 2*gone <= len(holders) {
-		return group
+	return 2*gone > len(holders)
+}
+
+// sparesSurvivors reports whether the nodes that a group has left are to be asked as little as possible. They have all its callers
+// to refuse, and other groups to serve. The client will hear of the others' return from those themselves.
+func (c *lane) sparesSurvivors(group int) bool {
+	return c.kind < beatLane && c.hasLostMajority(group)
+}
+
+// isRefusedForAll reports whether one survivor's refusal of the call stands for the others', since the trials ask them all.
+func (call *call) isRefusedForAll() bool {
+	c := call.client
+	if call.trialFor != nil || !call.isKnownToFail() || !c.sparesSurvivors(int(call.route.Group)) {
+		return false
 	}
-	return slices.IndexFunc(c.layout.holders, func(others []*link) bool { return isSubset(others, holders) })
+	b := c.backoffs[c.stoppedWith(int(call.route.Group))]
+	return b != nil && !b.isEmpty()
 }
 
 func isSubset(some, all []*link) bool {
@@ -78,7 +99,15 @@ func (c *lane) takeTurn() {
 		c.turnGap = min(c.turnGap, retryInterval)
 	}
 	c.planTurn(min(c.turnGap, longestTrialGap/time.Duration(len(c.turns)), max(longestTrialGap/time.Duration(len(b.calls)), retryInterval)))
-	b.makeTrial()
+	if !c.sparesSurvivors(b.group) || time.Since(b.triedAt) >= longestTurnGap {
+		b.makeTrial()
+		return
+	}
+	for _, l := range c.holders(b.group) {
+		if !l.connected() {
+			l.want(b.calls[0].request.Slot, false)
+		}
+	}
 }
 
 // hastenTrials follows the return of a node. Its groups go first. Its links to the others may take a moment more, so the

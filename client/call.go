@@ -43,6 +43,9 @@ type call struct {
 	stranded  bool     // at some time no node would take it
 	trialFor  *backoff // set if this call is the half-open probe of that circuit breaker
 
+	queuedAt time.Time // when it first joined a link's queue
+	ahead    int       // how many were in that then
+
 	sent   bool      // some node may have received the request
 	sentAt time.Time // when the first attempt was
 	cause  error     // the latest failure
@@ -67,7 +70,6 @@ type attempt struct {
 	direct bool   // see [stream.Call]
 	rank   uint64 // in the link's queue
 	queued int    // its index in the link's queue plus one, or 0
-	ahead  int    // how many were in that queue when it joined
 	hedge  bool   // another attempt of the call was in flight when this one began
 	// relay is set if the node has no seat, and is asked because the slot's replicas have not answered. How it fares then shows the
 	// state of their group and not that of the node. So it takes no room from the node's own calls, and never makes the node a suspect.
@@ -190,6 +192,10 @@ func (call *call) advance() {
 		call.giveUp(ErrClosed)
 	}
 	if call.ended || call.backedOff || call.inFlight() == maxAttempts {
+		return
+	}
+	if call.isRefusedForAll() {
+		call.backOff()
 		return
 	}
 	l, direct := call.choose(nil)

@@ -54,6 +54,7 @@ type lane struct {
 	relayed        *call // the one trial that may ask nodes without a seat, since relayedAt
 	relayedAt      time.Time
 	hedges, probes budget
+	backlog        backlog
 	answeredAt     time.Time // when a node last answered a call
 }
 

@@ -24,6 +24,8 @@ const (
 	// answersPerShed is how many answers widen the window by one, while the node has shed lately. Each call that
 	// it sheds narrows the window by at least one.
 	answersPerShed = 32
+	// longestShedPause is between two requests to a node that sheds them all. Unlike a proposal, one costs nearly as much to refuse as to serve.
+	longestShedPause = 4 * retryInterval
 
 	// batchedCalls in flight are enough to leave a gap between writes.
 	batchedCalls = 16
@@ -61,6 +63,7 @@ type link struct {
 
 	allowed float64 // the congestion window: how many may be in flight, given what the node has shed
 	shedAt  time.Time
+	pause   time.Duration // the latest, while the node has shed everything
 
 	lastWon  uint64 // the greatest id of an attempt that has won
 	wonAt    time.Time
@@ -101,7 +104,7 @@ func (l *link) resize(reply stream.Reply, took time.Duration) {
 	l.window = max(min(l.window, 2*(l.inFlight+l.queue.len()), maxWindow), baseWindow)
 }
 
-// shedsAll reports whether the node has shed everything. It then gets one attempt in each retryInterval.
+// shedsAll reports whether the node has shed everything. It then gets one attempt after each pause.
 func (l *link) shedsAll() bool { return l.allowed < 1 }
 
 // isRationed reports whether requests queue for the link because its node sheds them.
@@ -133,7 +136,10 @@ func (l *link) noteWin(a *attempt, now time.Time) {
 // enqueue sends the attempt, or queues it until the window has room. A hedge is sent at once. Otherwise, in an
 // overload, no hedge would ever be answered in time to expose a frozen node.
 func (l *link) enqueue(a *attempt) {
-	if l.hasRoom() && l.queue.len() == 0 || l.connected() && (a.hedge && !l.shedsAll() || !a.inWindow()) {
+	if a == &a.call.first && a.inWindow() {
+		l.queue.count(1, 0)
+	}
+	if l.hasRoom() && l.queue.len() == 0 || l.connected() && (a.hedge && !l.shedsAll() || !a.inWindow() || l.queue.mayPass(a.call)) {
 		l.send(a)
 		return
 	}
@@ -144,7 +150,7 @@ func (l *link) enqueue(a *attempt) {
 
 // drain sends from the queue while there is room.
 func (l *link) drain(now time.Time) {
-	for l.queue.len() > 0 && l.hasRoom() {
+	for l.queue.len() > 0 && l.hasRoom() && (l.inFlight == 0 || !l.queue.yields(now)) {
 		a := l.queue.take(now, l.lateAfter)
 		call := a.call
 		// A better replica may have come back while the call queued.
@@ -261,6 +267,7 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 		// The node shed the call. Unless another has it, it goes back to its old place in this link's queue, since any other replica
 		// would need an extra round of Paxos.
 		call.sent, call.cause = true, overloaded(reply)
+		l.queue.noteShed(call, now)
 		if call.forget(a); call.inFlight() == 0 {
 			call.try(call.spread(l), a.direct)
 		}
@@ -312,6 +319,7 @@ func (l *link) adjustWindow(outcome stream.Outcome, now time.Time) {
 	switch {
 	case outcome != stream.Overloaded:
 		l.queue.noteAnswer(now)
+		l.pause = 0
 		growth := 1.0
 		if now.Sub(l.shedAt) < deadTimeout {
 			growth /= answersPerShed
@@ -319,7 +327,10 @@ func (l *link) adjustWindow(outcome stream.Outcome, now time.Time) {
 		l.allowed = min(max(l.allowed+growth, float64(min(1+l.queue.len()/batchedCalls, batchedCalls))), maxWindow)
 	case !l.shedsAll():
 		if l.allowed, l.shedAt = min(l.allowed-1, float64(l.inFlight)), now; l.shedsAll() {
-			l.client.after(retryInterval, func() {
+			if l.pause = min(max(2*l.pause, retryInterval), longestShedPause); l.client.kind != requestLane {
+				l.pause = retryInterval
+			}
+			l.client.after(l.pause, func() {
 				l.allowed = max(l.allowed, 1)
 				l.drain(time.Now())
 			})

@@ -42,6 +42,7 @@ type behaviour struct {
 	distance time.Duration  // which each call takes besides
 	sync     time.Duration  // which each proposal takes besides
 	lag      time.Duration  // for which everything queues, pings too
+	room     time.Duration  // unless zero, a call that would queue for longer is shed after so long
 	majority time.Duration  // the round trip to one, which a probe takes once, and a proposal twice
 }
 
@@ -107,6 +108,17 @@ func (s *simulation) plain() *lane {
 	return &s.lanes[plainLane]
 }
 
+// asRequests has the client treat its proposals as it does claims.
+func (s *simulation) asRequests() {
+	s.Client.mu.Lock()
+	defer s.Client.mu.Unlock()
+	lane := s.plain() // whose links are open
+	lane.kind = requestLane
+	for _, l := range lane.links {
+		l.queue = lane.newQueue()
+	}
+}
+
 // set changes the given nodes, by default all.
 func (s *simulation) set(b behaviour, nodes ...int) {
 	s.mu.Lock()
@@ -161,6 +173,7 @@ type load struct {
 	sync.WaitGroup
 	mu       sync.Mutex
 	answered int
+	late     int // for promise 4
 	longest  time.Duration
 }
 
@@ -182,6 +195,9 @@ func (s *simulation) offer(rate int, length, timeout time.Duration) *load {
 			defer l.mu.Unlock()
 			if l.longest = max(l.longest, time.Since(began)); err == nil {
 				l.answered++
+			}
+			if time.Since(began) > 2*time.Second {
+				l.late++
 			}
 		})
 		time.Sleep(time.Second / time.Duration(rate))
@@ -299,6 +315,10 @@ func (s *simulation) serve(n *simulatedNode, call stream.Call) (stream.Reply, ti
 			return reply, n.distance + n.majority
 		}
 	case call.Slot == "won before":
+	case n.room > 0 && time.Until(n.busyUntil) > n.room:
+		reply.Outcome = stream.Overloaded
+		n.refused++
+		return reply, n.room
 	default:
 		queue := max(time.Until(n.busyUntil), 0) + n.cost
 		n.busyUntil, n.longestQueue = time.Now().Add(queue), max(n.longestQueue, queue)

@@ -59,7 +59,7 @@ func capacityOf(callers int, call func() error) float64 {
 	return float64(answered.Load()) / time.Since(began).Seconds()
 }
 
-func TestKnownIssueTheBacklogOfASurgeOfLargeClaimsIsLate(t *testing.T) {
+func TestKnownIssueACrowdsClaimsAreLateAfterASurge(t *testing.T) {
 	var cores []int
 	for _, core := range strings.Split(takeCores(t), ",")[:5] {
 		number, _ := strconv.Atoi(core)
@@ -74,13 +74,17 @@ func TestKnownIssueTheBacklogOfASurgeOfLargeClaimsIsLate(t *testing.T) {
 		t.Cleanup(func() { c.Close() })
 		return c
 	}
-	claimer, other, ctx := connect(), connect(), context.Background()
+	crowd, other, ctx := make([]*client.Client, 200), connect(), context.Background()
+	for i := range crowd {
+		crowd[i] = connect()
+	}
+	var calls atomic.Int64
 	claim := func() error {
 		names, prefix := make([]string, 1000), rand.Text()
 		for i := range names {
 			names[i] = prefix + strconv.Itoa(i)
 		}
-		got, err := claimer.Claim(ctx, "owner", names)
+		got, err := crowd[calls.Add(1)%int64(len(crowd))].Claim(ctx, "owner", names)
 		if err == nil && !got.Won {
 			t.Errorf("a claim of new names has lost %q", got.Name)
 		}
@@ -99,5 +103,5 @@ func TestKnownIssueTheBacklogOfASurgeOfLargeClaimsIsLate(t *testing.T) {
 	if later.late.Load() > 0 {
 		broken = fmt.Errorf("from %v after the surge, %d of %d claims had no answer in time", settling, later.late.Load(), later.calls.Load())
 	}
-	known.Race(t, broken, known.AtMost("another client's proposals that were late", plain.late.Load(), plain.calls.Load()*3/4))
+	known.Race(t, broken, known.AtMost("another client's proposals that were late", plain.late.Load(), plain.calls.Load()/10))
 }
