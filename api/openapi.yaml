@@ -1599,7 +1599,9 @@ components:
       content:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
     Overloaded:
-      description: This node has more requests than it can serve, or the caller is over its rate limit.
+      description: |
+        This node has more requests than it can serve, or the caller is over its rate limit.
+        With the type `not-begun`, a request for a run has claimed nothing, and needs no withdrawal.
       headers:
         Retry-After: {required: true, description: Seconds to pause., schema: {type: integer}}
       content:

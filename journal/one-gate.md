@@ -51,7 +51,7 @@ The host took much of the machine's time in the first two turns. The last was th
 
 ## What is left
 
-- Appends, `once` and elections are still admitted slot by slot. After three nodes had been frozen for 4 s at a third of the capacity, every call of `once` was in time from 8 s after the thaw, in six runs of six.
+- Appends, `once` and elections were still admitted slot by slot, [until the simulator overloaded them](bugs/calls-of-many-steps-stayed-overloaded.md). After three nodes had been frozen for 4 s at a third of the capacity, every call of `once` was in time from 8 s after the thaw, in six runs of six.
   **Appends to one chain were not:** at 3,950 to 5,270 a second, 43%, 71%, 82%, 82%, 86% and all of them were in time from 8 s to 28 s after it. [The cause was found later](bugs/a-backlog-of-appends-never-ended.md).
 - 3,000 elections with leases of 5 s lost no term from 16 s to 28 s after a freeze of 1.5 s, in three runs. With 0.4.0, in turn, they lost 940, 2,335 and 526.
 - The rooms go in order of arrival, and not by identity.

@@ -39,6 +39,7 @@ type admission struct {
 	room     atomic.Int64 // the least of the gates to this node's own replicas
 	refusals atomic.Int64 // how many calls may be refused as they arrive
 	lined    atomic.Bool  // a line for those stands
+	moving   atomic.Bool  // one of small calls for any node stands, and moves
 	refusing atomic.Bool  // one of small calls moves, and is too long
 	sets     atomic.Pointer[sets]
 
@@ -98,14 +99,16 @@ func (a *admission) trade(b *Burst) {
 		a.letIn(b, g.line.head())
 		g.line.admitHead()
 	}
-	var lined, refusing bool
+	var lined, moving, refusing bool
 	a.waiting = slices.DeleteFunc(a.waiting, func(g *gate) bool {
 		lined = lined || g.first == a.self && g.line.stands(b.now)
 		g.line.judge(b.now, a.scale*harmlessLine/len(a.waiting))
+		moving = moving || !g.large && g.line.moved >= 1 && g.line.stands(b.now)
 		refusing = refusing || g.first == a.self && !g.large && g.line.tooLong.Load() && g.line.moved >= 1
 		return g.line.empty()
 	})
-	if lined != a.lined.Load() || refusing != a.refusing.Load() {
+	if lined != a.lined.Load() || moving != a.moving.Load() || refusing != a.refusing.Load() {
+		a.moving.Store(moving)
 		a.lined.Store(lined)
 		a.refusing.Store(refusing)
 	}
@@ -281,6 +284,9 @@ func (n *Node) Busy() bool { return int(n.admission.calls.Load()) >= busyCalls }
 func (n *Node) IsBehind() bool {
 	return n.mesh.IsQueueing() || n.admission.lined.Load()
 }
+
+// IsLined reports whether small calls wait in a line that moves. Slow disks, long links and groups that have stopped make none.
+func (n *Node) IsLined() bool { return n.admission.moving.Load() }
 
 // IsRefusing reports whether small calls for this node's replicas come faster than they are decided, and are refused as they arrive.
 func (n *Node) IsRefusing() bool { return n.admission.refusing.Load() }

@@ -39,7 +39,7 @@ func (g *gate) callChain(ctx context.Context, call stream.ChainCall) (stream.Cha
 	c := &chainCall{ChainCall: call, gate: g}
 	d, work := declared{kind: "chains", level: topology.ChainLevel, right: reading, names: []string{c.Chain}, wait: c.Wait}, c.follow
 	if c.Op == stream.ChainAppend {
-		d.right, d.proposes, d.secret, d.value, work = proposing, true, c.Key, c.Value, c.append
+		d.right, d.proposes, d.secret, d.value, d.room, work = proposing, true, c.Key, c.Value, appends, c.append
 	} else if c.Op == stream.ChainTrim {
 		d.right, work = trimming, c.trim
 	}

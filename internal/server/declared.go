@@ -35,6 +35,9 @@ type declared struct {
 	wait     time.Duration
 	// together is how many slots it asks for at once, if one refusal would waste the work on the others.
 	together int
+	room     roomKind
+	// keptOut, unless nil, is its problem if it gets no room.
+	keptOut *problem.Problem
 }
 
 // slotWorkBytes is about the memory that the requests for one of those slots take at a time, besides their names.
@@ -47,7 +50,8 @@ type working struct {
 	seat *seat        // nil unless it needs one
 	do   func() node.Result
 	// until is the end of its wait.
-	until time.Time
+	until     time.Time
+	isKeptOut bool
 }
 
 // An ending is the result by which a call is counted, and any problem to give in place of the usual one for that.
@@ -76,6 +80,8 @@ func carry[Answer any](ctx context.Context, g *gate, d declared, work func() (An
 	result, p := g.do(ctx, &w.req)
 	if result.Outcome == 0 {
 		return none, p
+	} else if w.isKeptOut {
+		return none, cmp.Or(d.keptOut, p)
 	} else if p = cmp.Or(end.problem, p); result.Outcome == node.Unavailable {
 		return none, p
 	}
@@ -95,13 +101,17 @@ func (g *gate) checkDeclared(v *visitor, d *declared) *problem.Problem {
 }
 
 // work is the rest of resume for a declared call.
-func (c *gateCall) work() node.Result {
+func (c *gateCall) work() (result node.Result) {
 	l := c.awaiting
 	w := l.working
-	if w.together > 0 && c.problem == nil {
-		w.seat = c.gate.rooms.seatFor(w.together)
-		defer w.seat.leave()
-		if !w.seat.take(l.ctx, roomWait) || !l.memory.Grow(slotWorkBytes*w.together) {
+	if w.room != noRoom && c.problem == nil {
+		w.seat = c.gate.rooms.seatFor(w.room, max(w.together, 1))
+		if w.seat.ahead = l.ahead; !w.seat.take(l.ctx, w.patience()) {
+			w.isKeptOut = true
+			return node.Result{Outcome: node.Overloaded}
+		}
+		defer func() { w.seat.end(result.Outcome) }()
+		if !l.memory.Grow(slotWorkBytes * w.together) {
 			return node.Result{Outcome: node.Overloaded}
 		}
 	}
@@ -110,6 +120,18 @@ func (c *gateCall) work() node.Result {
 	}
 	w.until = time.Now().Add(w.wait)
 	return w.do()
+}
+
+// patience returns how long a call may wait for room. One whose caller is about to leave would be worked on in vain, and left in doubt.
+func (w *working) patience() time.Duration {
+	most := roomWait
+	if w.seat.ahead {
+		most = aheadWait
+	}
+	if w.req.Deadline.IsZero() {
+		return most
+	}
+	return min(most, time.Until(w.req.Deadline)-2*lateAfter)
 }
 
 // withinDeadline returns a context that ends when the call is owed its answer. After a wait, that counts from the wait's end.
@@ -126,7 +148,7 @@ func (x *exchange) countStored(slot, value string) { x.tenant.CountStored(len(sl
 func (g *gate) wait(ctx context.Context, req node.Request, reserved int) node.Result {
 	x := exchangeOf(ctx)
 	w := x.working
-	if !x.memory.BeginWait(reserved) {
+	if w.seat.leave(); !x.memory.BeginWait(reserved) {
 		return node.Result{Outcome: node.Overloaded}
 	}
 	defer x.memory.EndWait(reserved)

@@ -40,6 +40,9 @@ func (g *gate) callLeader(ctx context.Context, call stream.LeaderCall) (stream.L
 	if c.Op == stream.LeaderLook {
 		d.right = reading
 	}
+	if c.Op == stream.LeaderLook || c.Op == stream.LeaderCampaign {
+		d.room = runsAndTerms
+	}
 	return carry(ctx, g, d, func() (answer stream.LeaderAnswer, end ending) {
 		end.Result, end.problem = c.conclude(c.serve(ctx))
 		if answer.Leader = (stream.Leader{Term: c.call.Head.Term, Held: c.call.Held(), Holder: c.call.Head.Holder}); c.call.Won && c.Op == stream.LeaderCampaign {

@@ -567,3 +567,6 @@ Found in release 0.2.0:
 - [A stopped group locks a client out of `once`](a-stopped-group-locked-a-client-out.md)
 - [The feed never became complete on a slow link](the-feed-never-ended-on-a-slow-link.md)
 - [A starved survivor made its set late](a-starved-survivor-made-its-set-late.md)
+- [New claims waited behind the backlog of a surge](new-claims-waited-behind-a-surge.md)
+- [Calls of many steps stayed overloaded on slow nodes](calls-of-many-steps-stayed-overloaded.md)
+- [A crowd's repeats buried the survivors of a freeze](a-crowds-repeats-buried-the-survivors.md)

@@ -47,7 +47,7 @@ func (k *Keeper) take(name string, left []*job) []*job {
 	if k.queues[name] = queue[count:]; count == 0 {
 		delete(k.queues, name)
 	}
-	if count < len(queue) {
+	if count < len(queue) || len(left) > 0 {
 		waiting = k.senders(queue)
 	}
 	return queue[:count:count]

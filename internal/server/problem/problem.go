@@ -33,6 +33,7 @@ var (
 	Deposed         = Kind{"deposed", "The token holds no term", http.StatusConflict}
 	Unavailable     = Kind{"unavailable", "No majority is in reach", http.StatusServiceUnavailable}
 	NotBegun        = Kind{"not-begun", "The name cannot be claimed just now", http.StatusServiceUnavailable}
+	KeptOut         = Kind{NotBegun.Name, NotBegun.Title, http.StatusTooManyRequests}
 	Conflict        = Kind{"conflicting-decisions", "The slot was decided more than once", http.StatusServiceUnavailable}
 	Overloaded      = Kind{"overloaded", "The node is overloaded", http.StatusTooManyRequests}
 	AnswerTooLarge  = Kind{"answer-too-large", "The answer has no room for this result", http.StatusServiceUnavailable}
@@ -119,7 +120,7 @@ func (k Kind) Describe(header http.Header) {
 	header.Set("Content-Type", "application/problem+json")
 	header.Set("Cache-Control", "no-store")
 	switch k {
-	case Overloaded:
+	case Overloaded, KeptOut:
 		header.Set("Retry-After", "1")
 	case Unauthenticated:
 		header.Set("WWW-Authenticate", "Bearer")

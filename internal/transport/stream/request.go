@@ -71,7 +71,7 @@ func (r *Request) classify(status int, named bool, body []byte) Reply {
 			reply.Outcome = Overloaded
 		}
 	case status == http.StatusTooManyRequests:
-		reply.Outcome = Overloaded
+		reply.Outcome, reply.Web.Settled = Overloaded, problem == "not-begun"
 	case problem == "not-begun", status == http.StatusUnauthorized: // the next connection may have a renewed credential
 		reply.Web.Settled = true
 	case problem == "no-such-route" && (strings.HasPrefix(r.Target(0), OncePath) || strings.HasPrefix(r.Target(0), HeartbeatsPath)):
