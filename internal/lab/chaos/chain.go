@@ -90,11 +90,20 @@ func (r *ChainRecord) Call(ctx context.Context, chain client.Chain, random *rand
 	case 1:
 		r.read(ctx, chain, 1+random.Uint64N(a.floor+1), 1+random.IntN(50), a.floor)
 	default:
-		r.append(ctx, chain, a)
+		_ = r.append(ctx, chain, a) // which is judged
 	}
 }
 
-func (r *ChainRecord) append(ctx context.Context, chain client.Chain, a chainAppend) {
+// Append appends a new entry.
+func (r *ChainRecord) Append(ctx context.Context, chain client.Chain) error {
+	r.mu.Lock()
+	a := chainAppend{key: fmt.Sprint("k", len(r.appends)), floor: r.head}
+	r.appends = append(r.appends, a)
+	r.mu.Unlock()
+	return r.append(ctx, chain, a)
+}
+
+func (r *ChainRecord) append(ctx context.Context, chain client.Chain, a chainAppend) error {
 	var number uint64
 	var err error
 	if a.after == nil {
@@ -116,6 +125,7 @@ func (r *ChainRecord) append(ctx context.Context, chain client.Chain, a chainApp
 	default:
 		r.failed(err, max(a.floor+1, r.numberOf[a.key]))
 	}
+	return err
 }
 
 func (r *ChainRecord) askHead(ctx context.Context, chain client.Chain, floor uint64) {
@@ -167,3 +177,6 @@ func (r *ChainRecord) Judge(ctx context.Context, chain client.Chain) history.Fin
 	r.judge(history.Durable, next > r.head, "only the entries before %d are read back, of %d", next, r.head)
 	return r.findings
 }
+
+// Findings returns what the record has found so far. The callers must have ended.
+func (r *ChainRecord) Findings() history.Findings { return r.findings }

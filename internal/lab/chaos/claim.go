@@ -137,3 +137,6 @@ func (r *ClaimRecord) Judge(ctx context.Context, c *client.Client) history.Findi
 
 // Won reports whether a claim has been told that it has won. The callers must have ended.
 func (r *ClaimRecord) Won(owner string) bool { return r.answers[owner].Won }
+
+// Findings returns what the record has found so far. The callers must have ended.
+func (r *ClaimRecord) Findings() history.Findings { return r.findings }

@@ -38,24 +38,34 @@ func (r *LeaderRecord) judge(p history.Promise, kept bool, format string, args .
 
 // Call asks for the leader, or campaigns if it has a lease. It keeps a term for as long as ctx lasts, and then resigns or falls silent.
 func (r *LeaderRecord) Call(ctx context.Context, election client.Election, lease time.Duration, resign bool) {
-	r.mu.Lock()
-	r.calls++
-	floor, me := r.latest, fmt.Sprint("caller ", r.calls)
-	r.mu.Unlock()
 	if lease == 0 {
+		floor, _ := r.begin()
 		leader, err := election.Leader(ctx)
 		r.told(leader, floor, nil, err)
-		return
+	} else if term, err := r.Campaign(ctx, election, lease); err == nil {
+		if <-ctx.Done(); resign {
+			_ = term.Resign(context.WithoutCancel(ctx)) // or else it falls silent
+		}
 	}
+}
+
+// Campaign campaigns as a new holder.
+func (r *LeaderRecord) Campaign(ctx context.Context, election client.Election, lease time.Duration) (*client.Term, error) {
+	floor, me := r.begin()
 	term, err := election.Campaign(ctx, me, lease)
 	if err != nil {
 		r.told(client.Leader{}, 0, nil, err)
-		return
+		return nil, err
 	}
 	r.told(client.Leader{Term: term.Number, Holder: me}, floor+1, term, nil)
-	if <-ctx.Done(); resign {
-		_ = term.Resign(context.WithoutCancel(ctx)) // or else it falls silent
-	}
+	return term, nil
+}
+
+func (r *LeaderRecord) begin() (floor uint64, me string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.calls++
+	return r.latest, fmt.Sprint("caller ", r.calls)
 }
 
 func (r *LeaderRecord) told(l client.Leader, floor uint64, won *client.Term, err error) {

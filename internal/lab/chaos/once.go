@@ -73,6 +73,15 @@ func (r *OnceRecord) Call(ctx context.Context, c *client.Client, random *rand.Ra
 	r.call(ctx, c, n, onceRun{random.IntN(3) == 0, end == 3 || end == 4}, time.Duration(random.ExpFloat64()*float64(r.pace)), ends[end])
 }
 
+// Run runs an action under a new name, and reports whether its result was recorded.
+func (r *OnceRecord) Run(ctx context.Context, c *client.Client) bool {
+	r.mu.Lock()
+	n := &onceName{name: fmt.Sprint("runs/", len(r.names)), runs: map[int]onceRun{}}
+	r.names = append(r.names, n)
+	r.mu.Unlock()
+	return r.call(ctx, c, n, onceRun{}, 0, nil)
+}
+
 func (r *OnceRecord) call(ctx context.Context, c *client.Client, n *onceName, run onceRun, lasting time.Duration, end error) (final bool) {
 	lease := client.WithLease
 	if run.takeOver {
@@ -127,3 +136,6 @@ func (r *OnceRecord) Judge(ctx context.Context, c *client.Client) history.Findin
 	}
 	return r.findings
 }
+
+// Findings returns what the record has found so far. The callers must have ended.
+func (r *OnceRecord) Findings() history.Findings { return r.findings }

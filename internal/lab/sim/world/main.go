@@ -13,7 +13,7 @@
 //   - recovery.go: how the cluster goes on after those, under a new id
 //   - backups.go: a backup through the faults, and its restore into a new cluster
 //   - books.go: seals, retirements and retention rules
-//   - overload.go, cores.go: runs in which work takes time, and the nodes get too much of it
+//   - overload.go, visits.go, cores.go: runs in which work takes time, and the nodes get too much of it
 //   - clients.go, feed.go, chains.go: what is asked, and watched
 //   - inside.go: the checks from inside the nodes
 //   - machine.go, network.go, mounts.go, package disk: what the nodes run on

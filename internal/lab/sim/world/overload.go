@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -16,7 +17,6 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
-	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
 // An overload must end with its cause. Such a run has nodes that are some twenty times slower than real ones (cores.go), and a
@@ -25,6 +25,7 @@ import (
 
 // overload is what a seed draws for that.
 type overload struct {
+	Calls    string // one of callKinds
 	Prices   prices
 	Clients  int
 	Remote   int     // of every ten clients, so many reach only one node, which passes their calls on
@@ -33,6 +34,7 @@ type overload struct {
 	Lasts    time.Duration // the cause
 	Surge    float64       // times the capacity, or 0 for a freeze
 	Recovery time.Duration // after the cause
+	Prompt   time.Duration // a p99 that counts as recovered, whatever it was before
 }
 
 func drawOverload(s *setup) overload {
@@ -47,8 +49,13 @@ func drawOverload(s *setup) overload {
 		Clients: pick(r, 20, 200, 200), Remote: pick(r, 0, 0, 3), Share: pick(r, 0.3, 0.4),
 		Timeout: 5 * time.Second, Lasts: pick(r, 4*time.Second, 4*time.Second, 8*time.Second), Recovery: history.Settling + history.Patience,
 	}
+	o.Calls = callKinds[hook.Ordered.Seed%uint64(len(callKinds))]
 	if r.IntN(3) == 0 {
 		o.Timeout, o.Lasts, o.Surge, o.Recovery = 2*time.Second, 3*time.Second, pick(r, 3.0, 5), 4*time.Second
+	}
+	// The other kinds have more than their backlog to clear, such as the withdrawals of runs. And they make too few calls for a steady p99.
+	if o.Calls != "proposals" {
+		o.Recovery, o.Prompt = o.Recovery+4*time.Second, history.Patience*3/4
 	}
 	return o
 }
@@ -59,6 +66,7 @@ type crowdRun struct {
 	overload
 	draw    *rand.Rand
 	crowd   []*client.Client
+	records crowdRecords
 	began   time.Time
 	seconds []crowdSecond
 }
@@ -72,7 +80,7 @@ type crowdSecond struct {
 }
 
 func (w *world) playOverload(o overload, endpoints []string) {
-	c := &crowdRun{world: w, overload: o, draw: hook.Random("crowd")}
+	c := &crowdRun{world: w, overload: o, draw: hook.Random("crowd"), records: newCrowdRecords()}
 	w.result.Setup += fmt.Sprintf(" %+v", o)
 	for i := range o.Clients {
 		w.call(func() { c.connect(endpoints, i%10 < o.Remote) })
@@ -80,12 +88,21 @@ func (w *world) playOverload(o overload, endpoints []string) {
 	c.awaitCallers()
 	w.prices = o.Prices
 	capacity := c.capacity()
+	if !w.judge(history.Subsides, capacity > 0, "", "callers that each wait for their answer get none") {
+		return
+	}
 	time.Sleep(2 * time.Second)
 
 	const calm, judged = 3 * time.Second, 3 * time.Second
 	length := calm + o.Lasts + o.Recovery + judged
 	c.began, c.seconds = time.Now(), make([]crowdSecond, (length+o.Timeout)/time.Second+1)
 	w.call(func() { c.offer(o.Share*capacity, length) })
+	if o.Calls != "proposals" {
+		w.call(func() { c.bystand(length) })
+	}
+	for i := 0; i < standingLeaders && (o.Calls == "elections" || o.Calls == "mixed"); i++ {
+		w.call(func() { c.lead(fmt.Sprint("standing/", i), length) })
+	}
 	for _, m := range w.members() {
 		w.call(func() { c.follow(m.process, length) })
 	}
@@ -101,11 +118,12 @@ func (w *world) playOverload(o overload, endpoints []string) {
 	c.awaitCallers()
 	w.prices = prices{}
 
-	w.result.Course = fmt.Sprintf("The nodes could decide %.0f slots a second.\n%s", capacity, c.table(length))
+	w.result.Course = fmt.Sprintf("The nodes could serve %.0f visits a second.\n%s", capacity, c.table(length))
 	healthy, _ := c.p99(0, calm-time.Second)
 	after, missed := c.p99(length-judged, length)
-	w.judge(history.Subsides, missed == 0 && after <= 2*healthy+100*time.Millisecond, "",
+	w.judge(history.Subsides, missed == 0 && after <= max(2*healthy+100*time.Millisecond, o.Prompt), "",
 		"%v after the cause had passed, the p99 was %v and %d calls were missed; before, the p99 was %v", o.Recovery, after, missed, healthy)
+	c.records.addFindingsTo(w.findings)
 	for _, caller := range c.crowd {
 		check(caller.Close())
 	}
@@ -133,9 +151,13 @@ func (c *crowdRun) connect(endpoints []string, remote bool) {
 	}
 }
 
-// capacity returns how many slots a second are decided for callers that each wait for their last answer.
+// saturating is how many callers fill the nodes without overloading them, for the dearer kinds of call.
+var saturating = map[string]int{"large claims": 5, "once": 30, "elections": 30, "claims": 50, "mixed": 50}
+
+// capacity returns how many visits a second are served for callers that each wait for their last answer.
 func (c *crowdRun) capacity() float64 {
-	const callers, lasting = 100, 2 * time.Second
+	const lasting = 2 * time.Second
+	callers := cmp.Or(saturating[c.Calls], 100)
 	decided, end := 0, time.Now().Add(lasting)
 	for range callers {
 		c.call(func() {
@@ -158,33 +180,25 @@ func (c *crowdRun) offer(perSecond float64, lasting time.Duration) {
 	}
 }
 
-// visit proposes for a new slot. Meanwhile another client often reads a slot that may still be open, or is a rival for it.
-func (c *crowdRun) visit() {
-	s := c.newSlot()
-	if other := pick(c.draw, c.slots[max(0, len(c.slots)-20):]...); c.draw.IntN(2) == 0 {
-		r := other.read()
-		if c.draw.IntN(8) == 0 {
-			r = workload.Request{Kind: workload.Rival, Slot: other.name, Key: fmt.Sprint("rival-", c.draw.Uint32()), Value: []byte("rival")}
-		}
-		c.call(func() { c.askOnce(r) })
-	}
-	c.askOnce(s.first)
-}
-
-func (c *crowdRun) askOnce(r workload.Request) {
+// time makes one call through some client, and counts it in the second in which it began.
+func (c *crowdRun) time(call func(context.Context, *client.Client) (won bool, _ error)) {
 	ctx, cancel := context.WithTimeout(context.Background(), c.Timeout)
 	defer cancel()
 	began := time.Now()
-	a := c.record.AskThrough(ctx, pick(c.draw, c.crowd...), r)
+	won, err := call(ctx, pick(c.draw, c.crowd...))
 	if c.seconds == nil {
 		return
 	}
-	second := &c.seconds[began.Sub(c.began)/time.Second]
-	if second.waits = append(second.waits, time.Since(began)); a.Err != nil {
+	second := c.secondOf(began)
+	if second.waits = append(second.waits, time.Since(began)); err != nil {
 		second.missed++
-	} else if a.Outcome == load.Won {
-		c.seconds[time.Since(c.began)/time.Second].decided++
+	} else if won {
+		c.secondOf(time.Now()).decided++
 	}
+}
+
+func (c *crowdRun) secondOf(at time.Time) *crowdSecond {
+	return &c.seconds[min(int(at.Sub(c.began)/time.Second), len(c.seconds)-1)]
 }
 
 // follow reads a node's counters at the end of each second. Its port would also tell of the real process, which differs between runs.
