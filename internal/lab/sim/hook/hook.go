@@ -25,6 +25,8 @@ type ChangedRuntime struct {
 	Join    func(process uint32)
 	// Freeze stops or resumes all the goroutines of a process.
 	Freeze func(process uint32, frozen bool)
+	// Skew sets how far a process's wall clock is ahead. Its monotonic clock stays true.
+	Skew func(process uint32, nanoseconds int64)
 	// History is the hash of all that has happened. A panic prints it.
 	History *uint64
 

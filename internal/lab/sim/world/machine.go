@@ -29,7 +29,8 @@ type machine struct {
 	file          *topology.Map // its cluster file, and nil while it is no part of the cluster
 	lastFile      *topology.Map // that it was started with
 	data, counter *disk.Device
-	system        *disk.Device // with the lasting counter
+	system        *disk.Device  // with the lasting counter
+	skew          time.Duration // of its wall clock
 	boots         int
 	off           bool
 	process       *process // nil while the node is down
@@ -135,6 +136,7 @@ func (w *world) inspecting() bool { return w.caller().inspector }
 func (w *world) start(m *machine, file *topology.Map) {
 	p := w.newProcess(m)
 	m.process, m.off, m.lastFile = p, false, file
+	w.setClock(m, m.skew)
 	ctx, stop := context.WithCancel(context.Background())
 	p.stop = stop
 	p.spawn(func() {

@@ -5,6 +5,7 @@
 //   - founding.go: "verdict bootstrap", first and again
 //   - schedule.go: the faults that it draws, and how far they may go
 //   - faults.go, operator.go: doing them, and mending them
+//   - clocks.go: wall clocks that are wrong, and jump
 //   - members.go: changes of members, and the faults that are aimed at them
 //   - upkeep.go: drains with reboots, and machines that are declared lost
 //   - beyond.go: faults that are not survived, and the splits that they leave
@@ -223,6 +224,7 @@ func (w *world) run() {
 	for _, m := range w.machines {
 		endpoints = append(endpoints, m.address())
 	}
+	w.skewClocks()
 	for _, m := range w.machines[:w.setup.Nodes] {
 		m.file = w.founding
 		w.start(m, m.file)
@@ -341,7 +343,7 @@ const spinLimit = 1 << 28
 func (w *world) interrupt() {
 	hook.Countdown = w.random.IntN(2 * w.setup.Interrupts)
 	w.caller().compute(time.Duration(w.setup.Interrupts)*w.prices.Branch, false)
-	if now := time.Now(); now != w.interrupted {
+	if now := time.Now(); !now.Equal(w.interrupted) {
 		w.interrupted, w.branchesSince = now, 0
 	} else if w.branchesSince += hook.Countdown; w.branchesSince > spinLimit {
 		panic("the nodes compute for ever, and never wait")
