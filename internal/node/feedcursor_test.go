@@ -127,3 +127,19 @@ func TestShortConnectionsTogetherBecomeCompleteThoughNoneReadsEveryGroup(t *test
 		t.Errorf("it began at %v, and is complete up to %v", w.Began, w.complete)
 	}
 }
+
+func TestACursorFromAClockThatWasAheadDoesNotPassForComplete(t *testing.T) {
+	c := startCluster(t, 3, 12)
+	w := c.watch(0, feed.Query{}).knowsEveryNode().catchUp()
+	w.stop()
+	c.decide(0, "old", 100)
+	w.Began, w.complete = time.Now(), time.Time{}
+	for turn := 0; w.complete.IsZero(); turn++ {
+		before := w.Cursor
+		w.connect(turn % 3).until(func() bool { return w.Cursor != before }).stop()
+	}
+	c.decide(0, "missed", 100)
+	// The next node's clock is an hour behind those that wrote the cursor.
+	w.Began, w.Afresh, w.complete = time.Now().Add(-time.Hour), true, time.Time{}
+	w.connect(0).until(func() bool { return !w.complete.IsZero() }).has("missed", 100)
+}

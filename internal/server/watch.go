@@ -156,7 +156,7 @@ func (a *api) mayWatch(x *exchange, q stream.WatchQuery) *problem.Problem {
 func (a *api) feedFor(reader *access.Identity) watch.Source {
 	return func(ctx context.Context, q stream.WatchQuery) iter.Seq2[[]stream.Event, error] {
 		return func(yield func([]stream.Event, error) bool) {
-			updates, err := a.node.Feed().Watch(ctx, feed.Query{Prefix: q.Prefix, Cursor: q.Cursor, FromNow: q.FromNow, Began: q.Began, Pace: a.paceOf(reader)})
+			updates, err := a.node.Feed().Watch(ctx, feed.Query{Prefix: q.Prefix, Cursor: q.Cursor, FromNow: q.FromNow, Began: q.Began, Afresh: q.Afresh, Pace: a.paceOf(reader)})
 			if err != nil {
 				yield(nil, problem.BadRequest.Because("%v", err))
 				return

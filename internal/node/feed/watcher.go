@@ -28,6 +28,8 @@ type Query struct {
 	FromNow bool
 	// Began, unless zero, is when an earlier connection began the watch that this one goes on with.
 	Began time.Time
+	// Afresh says that this connection is the one that begins such a watch.
+	Afresh bool
 	// Pace, unless nil, returns how long to pause after so many decisions were read from the disks for this watcher alone.
 	Pace func(decisions int) time.Duration
 }
@@ -52,6 +54,11 @@ type Update struct {
 // Watch checks a query, and returns its updates. They end only when ctx does, or the node stops.
 func (f *Feed) Watch(ctx context.Context, q Query) (iter.Seq[Update], error) {
 	from, err := decodeCursor(f.cluster.Map(), q.Prefix, q.Cursor)
+	if err == nil && q.Afresh {
+		for _, s := range from.stamps() {
+			s.at = 0 // it is from before Began, though a clock that was ahead may have given it a later time
+		}
+	}
 	return func(yield func(Update) bool) {
 		w := &watcher{Feed: f, began: time.Now(), first: q.Began, queue: f.join(q.Prefix), yield: yield, pace: q.Pace, cursor: from.clone(), fromNow: q.FromNow && q.Cursor == ""}
 		defer f.leave(w.queue)
@@ -181,7 +188,7 @@ func (w *watcher) completeByLaps() time.Time {
 		return time.Time{}
 	}
 	if oldest := slices.MinFunc(w.cursor.since, func(a, b *stamp) int { return cmp.Compare(a.at, b.at) }); oldest.at >= w.first.UnixMilli() && oldest.at != w.began.UnixMilli() {
-		return time.UnixMilli(oldest.at)
+		return time.UnixMilli(min(oldest.at, w.began.UnixMilli())) // an earlier connection began no later than this one
 	}
 	return time.Time{}
 }

@@ -57,13 +57,13 @@ func cutTicket(cursor string) (rest, ticket string) {
 	return rest, ticket
 }
 
-// beganBy returns when the reader who shows a ticket began to catch up.
-func beganBy(ticket string) time.Time {
+// beganBy returns when the reader who shows a ticket began to catch up, and whether it does so only now.
+func beganBy(ticket string) (_ time.Time, afresh bool) {
 	var began, ended int64
 	if _, err := fmt.Sscanf(ticket, "%x-%x-", &began, &ended); err != nil || began <= 0 || time.Since(time.UnixMilli(ended)).Abs() > sameRun {
-		return time.Now()
+		return time.Now(), true
 	}
-	return time.UnixMilli(began)
+	return time.UnixMilli(began), false
 }
 
 func (c *Call) claim(cursor, ticket string) claim {
@@ -159,7 +159,8 @@ func (p *Pages) keep(by claim, f *feed, lastPage int) {
 func (p *Pages) Serve(ctx context.Context, w http.ResponseWriter, c *Call) error {
 	cursor, ticket := cutTicket(c.Cursor)
 	page := page{of: p, feed: p.take(c.claim(cursor, ticket)), progress: stream.Event{Kind: stream.ProgressEvent, Cursor: cursor}}
-	page.placeless, c.Began = c.FromNow && cursor == "", beganBy(ticket)
+	page.placeless = c.FromNow && cursor == ""
+	c.Began, c.Afresh = beganBy(ticket)
 	if page.first = page.feed == nil; page.first {
 		page.feed, c.Wait = p.open(c.Source, c.WatchQuery), max(c.Wait, firstWait)
 	}

@@ -45,6 +45,8 @@ type WatchQuery struct {
 	Whole bool
 	// Began is set only within a node: when the first of the pages was asked for that have yet to say "complete".
 	Began time.Time
+	// Afresh is set with it, if this page is that first one.
+	Afresh bool
 }
 
 // WatchRequest is a WatchQuery in HTTP.
