@@ -21,6 +21,7 @@ type Consumer struct {
 	watch    func(context.Context, client.WatchQuery) iter.Seq2[client.Event, error]
 	query    client.WatchQuery
 	feed     *history.Feed
+	skew     time.Duration
 	origin   time.Time
 	goal     atomic.Pointer[time.Time] // up to which it must be complete to end
 	complete bool
@@ -30,10 +31,10 @@ type Consumer struct {
 	ended       chan struct{}
 }
 
-// Watch starts a Consumer, which is connected for up to some time, and then away for up to as long. The nodes must
-// have this process's clock.
-func (c *clients) Watch(ctx context.Context, prefix string, longest time.Duration, paged bool) *Consumer {
-	w := &Consumer{watch: c.goClient.Watch, query: client.WatchQuery{Prefix: prefix}, origin: time.Now(), ended: make(chan struct{})}
+// Watch starts a Consumer, which is connected for up to some time, and then away for up to as long. The nodes' clocks
+// may differ from this process's by up to skew.
+func (c *clients) Watch(ctx context.Context, prefix string, longest, skew time.Duration, paged bool) *Consumer {
+	w := &Consumer{watch: c.goClient.Watch, query: client.WatchQuery{Prefix: prefix}, skew: skew, origin: time.Now(), ended: make(chan struct{})}
 	if paged {
 		w.watch = (&pager{clients: c}).watch
 	}
@@ -80,7 +81,13 @@ func (p *pager) watch(ctx context.Context, q client.WatchQuery) iter.Seq2[client
 	}
 }
 
+// follow holds the feed to its times. Whatever the clocks, any such time is after the watch began, which for pages is with
+// the first that has no ticket.
 func (w *Consumer) follow(ctx context.Context) {
+	began := time.Now()
+	if w.skew > 0 {
+		w.query.Cursor, _, _ = strings.Cut(w.query.Cursor, ".")
+	}
 	for e, err := range w.watch(ctx, w.query) {
 		if err != nil && ctx.Err() == nil {
 			w.trouble = err.Error()
@@ -91,10 +98,15 @@ func (w *Consumer) follow(ctx context.Context) {
 		case client.RetiredEvent:
 			w.feed.Retired(e.Retired.Contains)
 		case client.ProgressEvent:
-			if w.query.Cursor, w.trouble = e.Cursor, e.Waiting; !e.Complete.IsZero() {
-				w.feed.Complete(e.Complete)
+			if w.query.Cursor, w.trouble = e.Cursor, e.Waiting; e.Complete.IsZero() {
+				continue
 			}
-			if goal := w.goal.Load(); goal != nil && e.Complete.After(*goal) {
+			upTo := e.Complete.Add(-w.skew)
+			if w.skew > 0 && upTo.Before(began) {
+				upTo = began
+			}
+			w.feed.Complete(upTo)
+			if goal := w.goal.Load(); goal != nil && !upTo.Before(*goal) {
 				w.complete = true
 				return
 			}

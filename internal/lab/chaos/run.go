@@ -190,7 +190,7 @@ func (r *run) observe(ctx context.Context) (report *Report, err error) {
 	}
 	var consumer *Consumer
 	if r.Config.Watch {
-		consumer = r.clients.Watch(ctx, "", 6*time.Second, false)
+		consumer = r.clients.Watch(ctx, "", 6*time.Second, 0, false)
 	}
 	loadEnd, err := r.underLoad(loading, probing)
 	if outOfFiles(err) && r.external == nil { // a fault was left half done, but the answers so far can be judged

@@ -99,7 +99,11 @@ func (a action) retainBriefly() {
 	a.books.underWay, a.books.rules = a.books.underWay+1, a.books.rules+1
 	a.kernel(func() {
 		ctx, rule := context.Background(), retention.Rule{Prefix: dated, KeepSeconds: int64(keep / time.Second), Watermark: time.Now().Add(-keep)}
+		allowedByAll := rule.Watermark.Add(-a.mostSkew)
 		for _, err := a.admin().SetRule(ctx, rule); err != nil; _, err = a.admin().SetRule(ctx, rule) {
+			if strings.Contains(err.Error(), "clocks") { // those that are behind rightly refuse the true time
+				rule.Watermark = allowedByAll
+			}
 			time.Sleep(300 * time.Millisecond)
 		}
 		for err := error(context.Canceled); err != nil; _, err = a.admin().UnsetRule(ctx, dated) {

@@ -20,7 +20,7 @@ func (w *world) skewClocks() {
 	gap := pick(r, 0, time.Second, 5*time.Second, 20*time.Second)
 	draw := func() time.Duration { return time.Duration(pick[int64](r, 0, 1, -1) * r.Int64N(int64(most))) }
 	w.result.Ingredients = append(w.result.Ingredients, hook.Ingredient{Name: "clocks", What: "wrong by up to " + most.String()})
-	w.result.Faults["wrong-clocks"] = 1
+	w.mostSkew, w.result.Faults["wrong-clocks"] = most, 1
 	for _, m := range w.machines {
 		w.setClock(m, draw())
 	}

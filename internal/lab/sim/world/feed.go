@@ -18,7 +18,7 @@ func (w *world) consume() (judge func()) {
 	w.result.Faults["watch"]++
 	started := make(chan *chaos.Consumer, 1)
 	w.clients.spawn(func() {
-		started <- w.record.Watch(context.Background(), pick(r, "", "", "", prefixes[0]), pick(r, time.Second, 4*time.Second, 15*time.Second), r.IntN(2) == 0)
+		started <- w.record.Watch(context.Background(), pick(r, "", "", "", prefixes[0]), pick(r, time.Second, 4*time.Second, 15*time.Second), w.mostSkew, r.IntN(2) == 0)
 	})
 	return func() {
 		consumer := <-started

@@ -120,7 +120,9 @@ type world struct {
 	prices prices     // zero while work takes no time
 	random *rand.Rand // for what happens, as opposed to what is drawn beforehand
 	origin time.Time
-	log    *slog.Logger
+	// mostSkew bounds how wrong any machine's clock ever is.
+	mostSkew time.Duration
+	log      *slog.Logger
 
 	founding, layout *topology.Map // the first map, and the latest that the operator has seen
 	machines         []*machine    // node N+1 is on machine N
