@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 )
@@ -19,6 +20,9 @@ const (
 	lookUpPatience = 100 * time.Millisecond
 	// nextAddressAfter is the head start that each of a host's addresses has over the next.
 	nextAddressAfter = 200 * time.Millisecond
+	// For eagerFor after a neighbour has fallen silent, it is tried afresh in every eagerGap. TCP would repeat a lost SYN only after a
+	// second, and a leader with a short lease has less than that once a cut has healed. A frozen node is spared, since its kernel answers.
+	eagerFor, eagerGap = 10 * time.Second, 50 * time.Millisecond
 )
 
 var errSlowLookUp = errors.New("no name server has answered for its host name yet")
@@ -84,7 +88,7 @@ func (names *hostNames) of(host string) *hostName {
 }
 
 // connect opens a TCP connection to whichever of a host's addresses answers first.
-func (n *Network) connect(address string) (net.Conn, error) {
+func (n *Network) connect(address string, eager bool) (net.Conn, error) {
 	if n.config.Dial != nil {
 		return n.config.Dial(address)
 	}
@@ -96,41 +100,61 @@ func (n *Network) connect(address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	dial := func(ctx context.Context, ip string) (net.Conn, error) {
+		return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", net.JoinHostPort(ip, port))
+	}
+	if len(ips) > 1 {
+		return firstToAnswer(n.ctx, ips, nextAddressAfter, dial)
+	} else if eager {
+		return knock(n.ctx, ips[0], dial)
+	}
+	return dial(n.ctx, ips[0])
+}
+
+// knock dials one address in every eagerGap, for as long as one dial would take. A refusal ends that at once.
+func knock(ctx context.Context, ip string, dial func(context.Context, string) (net.Conn, error)) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return firstToAnswer(ctx, slices.Repeat([]string{ip}, int(dialTimeout/eagerGap)), eagerGap, func(ctx context.Context, ip string) (net.Conn, error) {
+		conn, err := dial(ctx, ip)
+		if err != nil {
+			cancel()
+		}
+		return conn, err
+	})
+}
+
+// firstToAnswer gives each address a head start over the next. If none answers, it returns the first error.
+func firstToAnswer(ctx context.Context, ips []string, headStart time.Duration, dial func(context.Context, string) (net.Conn, error)) (first net.Conn, err error) {
 	type attempt struct {
 		conn net.Conn
 		err  error
 	}
-	ctx, cancel := context.WithCancel(n.ctx)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	dial := func(ip string) (net.Conn, error) {
-		return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", net.JoinHostPort(ip, port))
-	}
-	if len(ips) == 1 {
-		return dial(ips[0])
-	}
-	var first net.Conn
 	ended := make(chan attempt)
-	for pending := 0; pending > 0 || first == nil && len(ips) > 0; {
-		if first == nil && len(ips) > 0 {
+	for pending := 0; ; {
+		if len(ips) > 0 && (ctx.Err() == nil || pending == 0 && first == nil && err == nil) {
 			go func(ip string) {
-				conn, err := dial(ip)
+				conn, err := dial(ctx, ip)
 				ended <- attempt{conn, err}
 			}(ips[0])
 			ips, pending = ips[1:], pending+1
+		} else if pending == 0 {
+			return first, err
 		}
 		select {
-		case <-time.After(nextAddressAfter):
+		case <-time.After(headStart):
 		case a := <-ended:
 			switch pending--; {
 			case first == nil && a.err == nil:
 				first, err = a.conn, nil
 				cancel()
 			case first == nil:
-				err = a.err
+				err = cmp.Or(err, a.err)
 			case a.err == nil:
 				a.conn.Close()
 			}
 		}
 	}
-	return first, err
 }
