@@ -73,16 +73,16 @@ func (e Election) Campaign(ctx context.Context, holder string, lease time.Durati
 		}
 		e.client.lanes[renewalLane].connectFor(call.Request().Slot)
 		answer, err := e.client.RelayLeader(ctx, call)
+		if err == nil && answer.Token != "" && e.client.leaseTime().Sub(sent) < lease/5*2 {
+			return e.hold(call, answer.Term, sent), nil
+		}
+		// The lease counts from when a request was sent. If it has run out, only a repeated campaign shows that no rival has won. Renewals go on meanwhile.
 		for err == nil && answer.Token != "" {
-			if e.client.leaseTime().Sub(sent) < lease/5*2 {
-				return e.hold(call, answer.Term, sent), nil
+			term := e.hold(call, answer.Term, e.client.leaseTime())
+			if answer, err = e.client.RelayLeader(ctx, call); err == nil && answer.Token != "" && term.Held() {
+				return term, nil
 			}
-			// The lease counts from when a request was sent, so after a slow one the term begins with a renewal.
-			renewal := stream.LeaderCall{Op: stream.LeaderRenew, Name: e.name, Token: call.Token}
-			sent = e.client.leaseTime()
-			if _, err = e.client.RelayLeader(ctx, renewal); err == nil && e.client.leaseTime().Sub(sent) < lease/5*3 {
-				return e.hold(call, answer.Term, sent), nil
-			}
+			term.end(ErrDeposed)
 		}
 		if !errors.Is(err, ErrUnavailable) {
 			call.Token = ""

@@ -549,6 +549,8 @@ Found in release 0.2.0:
 - [During an upgrade, a withdrawn token won at an old node](withdrawn-token-won-at-an-old-node.md)
 - [The runners' witness swallowed signals](a-witness-swallowed-signals.md)
 - [The mended middleware erred in three new ways](the-mended-middleware-erred-anew.md)
+- [A Python client's debts ended with their event loop](pythons-debts-ended-with-their-loop.md)
+- [A slow campaign led beside the next leader](a-slow-campaign-led-beside-the-next-leader.md)
 - [The proxy stranded a name of `once` after it had answered `202`](the-proxy-stranded-a-name-after-202.md)
 - [A producer that failed decided half a value](a-failed-producer-decided-half-a-value.md)
 - [A command's children outlived a runner that was killed with its keeper](children-outlived-runner-and-keeper.md)

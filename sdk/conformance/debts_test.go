@@ -113,3 +113,27 @@ await client.once('job', '', () => (setImmediate(block), 'receipt'), {timeout: 6
 await client.close();
 `)
 }
+
+// A denied result becomes a debt at once. Its event loop has ended by the time that the nodes would take it.
+func TestAPythonClientsDebtsOutliveTheirEventLoop(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	f := c.startFront(t)
+	var isOver atomic.Bool
+	f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+		isOver.CompareAndSwap(false, strings.HasSuffix(r.URL.Path, "/over"))
+		return r.Method == http.MethodPut && !isOver.Load() && refuse(403, "forbidden")(node, w, r)
+	})
+	addresses := strings.TrimPrefix(f.environment[0], endpoints())
+	c.runProgram(t, "python", `
+import asyncio, contextlib
+client = verdict.AsyncClient("`+addresses+`", credential="`+c.file(token)+`")
+for name in "first", "second":
+    with contextlib.suppress(verdict.NotRecorded):
+        raise SystemExit(asyncio.run(client.once(name, "", lambda _: "receipt", timeout=30)))
+with verdict.Client("`+addresses+`", credential="`+c.file(token)+`") as other:
+    with contextlib.suppress(verdict.Undecided): other.read("over", timeout=30)
+    for name in "first", "second":
+        assert other.once(name, "", lambda _: "twice", timeout=20).value == b"receipt"
+asyncio.run(client.close())
+`)
+}

@@ -12,7 +12,6 @@ import {leaseTime} from './terms.js';
 const POLL = 2000;
 // These are shares of the lease, from when the last answered request was sent.
 const LATEST_WIN = 0.4;
-const LATEST_RENEWAL = 0.6;
 const HELD_FOR = 0.8;
 const RECOVERY = 3000;
 const LEAST_GAP = 200;
@@ -87,16 +86,20 @@ export class Election {
     }
     for (;;) {
       const token = drawKeys(1)[0]!;
-      let sent = leaseTime();
+      const sent = leaseTime();
       try {
         heartbeat.cluster.tend();
-        let known = await ask(cluster, 'POST', this.name, {holder, lease: `${Math.round(lease)}ms`, token}, limit);
-        // The lease counts from when a request was sent, so after a slow one the term begins with a renewal.
-        for (let latest = LATEST_WIN; known.token && leaseTime() >= sent + latest * lease; latest = LATEST_RENEWAL) {
-          sent = leaseTime();
-          await ask(heartbeat.cluster, 'PUT', this.name, {token}, limit);
+        const bid = (): ReturnType<typeof ask> => ask(cluster, 'POST', this.name, {holder, lease: `${Math.round(lease)}ms`, token}, limit);
+        let known = await bid();
+        if (known.token && leaseTime() < sent + LATEST_WIN * lease) return new Term(this.#runs, this.name, known.term, token, lease, sent);
+        // The lease counts from when a request was sent. If it has run out, only a repeated campaign shows that no rival has won. Renewals go on meanwhile.
+        while (known.token) {
+          const ending = new AbortController();
+          const term = new Term(this.#runs, this.name, known.term, token, lease, leaseTime(), ending);
+          known = await bid().catch(error => (ending.abort(), Promise.reject(error)));
+          if (known.token && term.held) return term;
+          ending.abort();
         }
-        if (known.token) return new Term(this.#runs, this.name, known.term, token, lease, sent);
         while (known.held) known = await this.#awaitChange(known, limit);
       } catch (cause) {
         if (cause instanceof DeposedError) continue; // it has won a term, which has ended before the answer came
@@ -111,14 +114,15 @@ export class Election {
  * Pass `number` to whatever the leader changes, and have that refuse a lower one than it has seen: a process can be paused between a check and a write.
  */
 export class Term {
-  readonly #ending = new AbortController();
+  readonly #ending: AbortController;
   /** Aborts when the term is over: on `resign` or `close`, or a fifth of the lease before a rival may take over. */
-  readonly signal: AbortSignal = this.#ending.signal;
+  readonly signal: AbortSignal;
   readonly #resign: (limit: Limit) => Promise<Leader>;
   #until = Infinity;
 
   /** Use `Election.campaign`. */
-  constructor(runs: Runs, name: string, readonly number: number, token: string, lease: number, sent: number) {
+  constructor(runs: Runs, name: string, readonly number: number, token: string, lease: number, sent: number, ending = new AbortController()) {
+    [this.#ending, this.signal] = [ending, ending.signal];
     this.#resign = limit => ask(runs.cluster, 'DELETE', name, {token}, limit);
     runs.terms.add(this.#ending, () => this.held);
     void this.#keep(limit => ask(runs.heartbeat.cluster, 'PUT', name, {token}, limit), lease, sent)

@@ -1,6 +1,7 @@
 """Elections. The nodes have the rules, and a holder only keeps time."""
 import asyncio
 import contextlib
+import functools
 import json
 import math
 import secrets
@@ -22,7 +23,7 @@ if TYPE_CHECKING:
 _POLL = 2
 _UNKNOWN = Leader(0, True, "")  # which no election has
 # These are shares of the lease, from when the last answered request was sent.
-_LATEST_WIN, _LATEST_RENEWAL, _HELD_FOR = 0.4, 0.6, 0.8
+_LATEST_WIN, _HELD_FOR = 0.4, 0.8
 _RECOVERY, _LEAST_GAP = 3.0, 0.2  # seconds
 
 
@@ -136,13 +137,19 @@ class AsyncElection:
             token, sent = secrets.token_hex(16), lease_time()
             try:
                 cluster.for_beats.tend()
-                known, won = await _ask(cluster, "POST", self.name, deadline, holder=holder, lease=f"{round(lease * 1000)}ms", token=token)
-                latest = _LATEST_WIN
-                while won and lease_time() >= sent + latest * lease:  # the lease counts from when a request was sent, so the term begins with a renewal
-                    sent, latest = lease_time(), _LATEST_RENEWAL
-                    await _ask(cluster.for_beats, "PUT", self.name, deadline, token=token)
-                if won:
+                bid = functools.partial(_ask, cluster, "POST", self.name, deadline, holder=holder, lease=f"{round(lease * 1000)}ms", token=token)
+                known, won = await bid()
+                if won and lease_time() < sent + _LATEST_WIN * lease:
                     return AsyncTerm(cluster, self.name, known.term, token, lease, sent)
+                # The lease counts from when a request was sent. If it has run out, only a repeated campaign shows that no rival has won. Renewals go on meanwhile.
+                while won:
+                    term = AsyncTerm(cluster, self.name, known.term, token, lease, lease_time())
+                    with contextlib.ExitStack() as unless_held:
+                        unless_held.callback(term._abandon)
+                        known, won = await bid()
+                        if won and term.held:
+                            unless_held.pop_all()
+                            return term
                 while known.held:
                     known = await self._await_change(known, deadline)
             except Deposed:  # it has won a term, which has ended before the answer came

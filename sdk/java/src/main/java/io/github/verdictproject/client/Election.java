@@ -28,7 +28,6 @@ public final class Election {
   private static final double LEAST_GAP_MILLIS = 200;
   // These are shares of the lease, from when the last answered request was sent.
   private static final double LATEST_WIN = 0.4;
-  private static final double LATEST_RENEWAL = 0.6;
   private static final double HELD_FOR = 0.8;
 
   /** How an election stands. The term is 0 before the first, and held is false once its holder has resigned or fallen silent. */
@@ -100,14 +99,24 @@ public final class Election {
       try {
         shared.heartbeat().cluster.connect();
         Answer answer = ask(request("POST", query, 0), deadline);
-        // The lease counts from when a request was sent, so after a slow one the term begins with a renewal.
-        for (double latest = LATEST_WIN; answer.won && leaseTime() >= sent + latest * lease.toMillis(); latest = LATEST_RENEWAL) {
-          sent = leaseTime();
-          Limit limit = shared.heartbeat().cluster.new Limit(deadline);
-          Answer.in(VerdictClient.block(limit, limit.ask(renewal(token))));
-        }
-        if (answer.won) {
+        if (answer.won && leaseTime() < sent + LATEST_WIN * lease.toMillis()) {
           return new Term(answer.leader.term, token, lease.toMillis()).begin(sent);
+        }
+        // The lease counts from when a request was sent. If it has run out, only a repeated campaign shows that no rival has won. Renewals go on meanwhile.
+        while (answer.won) {
+          Term term = new Term(answer.leader.term, token, lease.toMillis()).begin(leaseTime());
+          boolean isHeld = false;
+          try {
+            answer = ask(request("POST", query, 0), deadline);
+            isHeld = answer.won && term.held();
+          } finally {
+            if (!isHeld) {
+              term.over.complete(null);
+            }
+          }
+          if (isHeld) {
+            return term;
+          }
         }
         for (Leader known = answer.leader; known.held; ) {
           known = awaitChange(known, deadline);
