@@ -50,7 +50,7 @@ func (p *page) compare(have []sums.Summary) {
 	g, ours := p.group, [2]sums.Part{}
 	g.mu.Lock()
 	for i := range have {
-		ours[i] = g.partBefore(have[i].Before, have[i].Sketch.Width())
+		ours[i] = g.part(have[i].Cut, have[i].Sketch.Width())
 	}
 	p.head, p.origin = g.head, g.store.history.At(g.flush)
 	p.deleted = g.deletedTag()

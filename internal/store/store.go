@@ -32,6 +32,7 @@ import (
 	"github.com/verdict-project/verdict/internal/store/frame"
 	"github.com/verdict-project/verdict/internal/store/inventory"
 	"github.com/verdict-project/verdict/internal/store/runs"
+	"github.com/verdict-project/verdict/internal/store/sums"
 	"github.com/verdict-project/verdict/internal/store/wal"
 )
 
@@ -77,18 +78,20 @@ type Store struct {
 	close      func() error
 	background sync.WaitGroup
 
-	writing  sync.Mutex // guards the five below
-	log      *wal.Log   // nil until a lineage has begun
-	position frame.Position
-	draft    draft
-	identity *evidence.Identity
-	plenty   datadir.Plenty
+	writing      sync.Mutex // guards the six below
+	log          *wal.Log   // nil until a lineage has begun
+	position     frame.Position
+	draft        draft
+	identity     *evidence.Identity
+	plenty       datadir.Plenty
+	clockSampled time.Time
 
 	tables       *runs.Set
 	listed       frame.TableList // see nextEdition
 	changes      *changelog.Log
 	checkpoints  checkpoints
 	bookmarks    bookmarks
+	clocks       sums.Clocks
 	toSum        *background.Queue[*Group] // those that have a step to sum
 	toErase      chan struct{}             // wakes keepErasing
 	marked       storedMarkers

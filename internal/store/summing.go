@@ -8,7 +8,7 @@ import (
 // settle brings the sums up to the head, and returns them. The caller holds g.mu.
 func (g *Group) settle() *sums.Sums {
 	g.settleOlder()
-	g.young.SumAll(g.sums, g.summed)
+	g.young.SumAll(g.sums, &g.store.clocks, g.summed)
 	return g.sums
 }
 
@@ -16,7 +16,7 @@ func (g *Group) settle() *sums.Sums {
 // the sums take in anything later.
 func (g *Group) settleOlder() {
 	if g.frozen != nil && g.frozen.sums == nil {
-		g.older.SumAll(g.sums, g.tellWatches)
+		g.older.SumAll(g.sums, &g.store.clocks, g.tellWatches)
 		if g.frozen.sums = g.sums.Remember(); g.older.Len() >= sums.MaxEdits {
 			g.frozen.sums.Detach() // as would happen before long in so busy a group, and then with edits to undo
 		}
@@ -37,7 +37,7 @@ func (g *Group) sumSome() bool {
 	t := g.young
 	if g.queued = t.HasStepToSum(); g.queued {
 		g.settleOlder()
-		t.SumDecisions(g.sums, g.summed)
+		t.SumDecisions(g.sums, &g.store.clocks, g.summed)
 	}
 	return g.queued
 }

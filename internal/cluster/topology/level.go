@@ -22,6 +22,8 @@ const (
 	MarkerPartsLevel = 6
 	// PageTrainLevel brought several pages for one pull.
 	PageTrainLevel = 6
+	// ClocksLevel brought summaries that name the seconds which they leave out.
+	ClocksLevel = 6
 	// DeepTurnLevel brought the turns by which a slot passes over more than two seats.
 	DeepTurnLevel = 6
 	// StarvedLevel brought the word that a node only votes, and how long each waits for its processor.

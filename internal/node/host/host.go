@@ -224,7 +224,7 @@ func openHost(n *machine, m *metrics) (*host, error) {
 func (n *machine) openStore() (*store.Store, *topology.Map, error) {
 	opts := n.cfg.Store
 	opts.WasFull, opts.Reopening, opts.AwaitBadSector = n.wasFull.Load(), n.wasOpen.Load(), n.awaitBadSector
-	opts.Disproved = n.gate.proof
+	opts.Disproved, opts.OnlyOwnClock = n.gate.proof, func() bool { return n.Map().Level < topology.ClocksLevel }
 	s, err := store.Open(opts)
 	if n.wasFull.Store(errors.Is(err, store.ErrFull)); err != nil {
 		return nil, nil, err

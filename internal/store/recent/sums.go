@@ -17,14 +17,14 @@ const SumStep = 128
 func (t *Table) HasStepToSum() bool { return len(t.entries)-t.summedDecisions >= SumStep }
 
 // SumDecisions has s take in the decisions among the next SumStep entries. It tells edited of each.
-func (t *Table) SumDecisions(s *sums.Sums, edited func(slot string, was, now iblt.Digest)) {
-	t.sum(s, edited, t.summedDecisions, t.summedDecisions+SumStep, codec.Decided)
+func (t *Table) SumDecisions(s *sums.Sums, clocks *sums.Clocks, edited func(slot string, was, now iblt.Digest)) {
+	t.sum(s, clocks, edited, t.summedDecisions, t.summedDecisions+SumStep, codec.Decided)
 	t.summedDecisions += SumStep
 }
 
 // SumAll has s take in every record that it has yet to. It tells edited of each.
-func (t *Table) SumAll(s *sums.Sums, edited func(slot string, was, now iblt.Digest)) {
-	t.sum(s, edited, t.summedAll, len(t.entries), 0)
+func (t *Table) SumAll(s *sums.Sums, clocks *sums.Clocks, edited func(slot string, was, now iblt.Digest)) {
+	t.sum(s, clocks, edited, t.summedAll, len(t.entries), 0)
 	t.summedAll, t.summedDecisions = len(t.entries), len(t.entries)
 }
 
@@ -45,13 +45,13 @@ type picked struct {
 var spareSumming atomic.Pointer[summing]
 
 // sum takes in those of some entries that have all the given traits.
-func (t *Table) sum(s *sums.Sums, edited func(slot string, was, now iblt.Digest), from, to int, only codec.Traits) {
-	present, w := time.Now().Unix(), spareSumming.Swap(nil)
+func (t *Table) sum(s *sums.Sums, clocks *sums.Clocks, edited func(slot string, was, now iblt.Digest), from, to int, only codec.Traits) {
+	present, w := clocks.Present(time.Now()), spareSumming.Swap(nil)
 	if w == nil {
 		w = &summing{iblt.NewBatch(), make([]picked, 0, SumStep), make([]iblt.Digest, 0, SumStep)}
 	}
 	defer spareSumming.Store(w)
-	s.Ripen(present)
+	s.Ripen(&present)
 	for warmed := from; from < to; {
 		if from == warmed {
 			warmed = min(from+SumStep, to)
@@ -68,7 +68,7 @@ func (t *Table) sum(s *sums.Sums, edited func(slot string, was, now iblt.Digest)
 		for i := range w.entries {
 			p, now := &w.entries[i], w.hashes[i]
 			e := &t.entries[p.index]
-			s.AddRecent(p.slot, p.record, e.traits, e.hash, now, t.pointBefore(p.index), present)
+			s.AddRecent(p.slot, p.record, e.traits, e.hash, now, t.pointBefore(p.index), &present)
 			edited(p.slot, e.hash, now)
 			e.hash, e.traits = now, e.traits|summed
 		}

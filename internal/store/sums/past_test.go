@@ -22,7 +22,7 @@ func TestThePastIsEncodedAsItWasWhateverHasChangedSince(t *testing.T) {
 			write := func(i int) (was, now iblt.Digest) {
 				slot, record := fmt.Sprint(i/2), []paxos.Record{vote, paxos.Decision(proposal)}[i%2]
 				was, now = hashes[slot], iblt.Hash(slot, record.Append(nil))
-				s.AddRecent(slot, record.Append(nil), codec.TraitsOf(&record), was, now, changelog.Point{}, second)
+				s.AddRecent(slot, record.Append(nil), codec.TraitsOf(&record), was, now, changelog.Point{}, &sums.Present{Unix: second})
 				hashes[slot] = now
 				return was, now
 			}

@@ -14,8 +14,8 @@ import (
 // time at which it was made, which is the same on every replica. So they can compare just their ripe records: those
 // from before some second, a few seconds ago. In a healthy group these are equal, whatever the load.
 //
-// For that, the sums keep the records of each recent second apart. No answer rests on a clock here. A wrong one makes
-// two replicas leave out different records, and the comparison then shows a difference.
+// For that, the sums keep the records of each recent second apart. clocks.go says which are recent. No answer rests on
+// that: if two replicas leave out different records, the comparison shows a difference.
 
 const (
 	// RipeSeconds is how old a proposal must be, at least, to be ripe. By then its call has ended.
@@ -27,6 +27,7 @@ const (
 // second is the records whose proposals were made in one second.
 type second struct {
 	unix int64
+	last int64 // when the last of them came, by the node's own clock
 	// since is a point of the change log before all their writes.
 	since              changelog.Point
 	digest             iblt.Digest
@@ -70,8 +71,6 @@ func (s *Sums) wholeSketch() iblt.Sketch {
 	return s.sketch
 }
 
-func isRecent(unix, now int64) bool { return now-keptSeconds <= unix && unix <= now+keptSeconds }
-
 // proposedIn returns the second of an encoded record's proposal. Its time in milliseconds is the record's last field, and
 // takes six bytes from 1971 to 2109. Any other record gives a second at random, but the same one on every replica.
 func proposedIn(record []byte, now int64) int64 {
@@ -83,21 +82,21 @@ func proposedIn(record []byte, now int64) int64 {
 }
 
 // secondOf returns the second of a record that was written just after a point, or nil if that is not recent.
-func (s *Sums) secondOf(record []byte, after changelog.Point, now int64) *second {
-	unix := proposedIn(record, now)
-	if !isRecent(unix, now) {
+func (s *Sums) secondOf(record []byte, after changelog.Point, now *Present) *second {
+	unix := proposedIn(record, now.Unix)
+	if !now.isRecent(unix) {
 		return nil
 	}
 	for _, sec := range slices.Backward(s.unripe) {
-		if sec.unix == unix {
-			if after.Seq < sec.since.Seq { // a vote is summed after the decisions that follow it
+		if sec.unix == unix && now.own-sec.last <= apartSeconds {
+			if sec.last = now.own; after.Seq < sec.since.Seq { // a vote is summed after the decisions that follow it
 				sec.since = after
 			}
 			return sec
 		}
 	}
 	sec := spareSeconds.Get().(*second)
-	*sec = second{unix: unix, since: after, decided: sec.decided[:0]}
+	*sec = second{unix: unix, last: now.own, since: after, decided: sec.decided[:0]}
 	if n := len(s.unripe); n > 0 {
 		sec.decided = slices.Grow(sec.decided, len(s.unripe[n-1].decided)*5/4)
 	}
@@ -106,13 +105,13 @@ func (s *Sums) secondOf(record []byte, after changelog.Point, now int64) *second
 }
 
 // Ripen stops keeping apart the seconds that are no longer recent.
-func (s *Sums) Ripen(now int64) {
-	if now == s.ripenedAt {
+func (s *Sums) Ripen(now *Present) {
+	if now.own == s.ripenedAt {
 		return
 	}
-	s.ripenedAt = now
+	s.ripenedAt = now.own
 	s.unripe = slices.DeleteFunc(s.unripe, func(sec *second) bool {
-		if isRecent(sec.unix, now) {
+		if now.isRecent(sec.unix) {
 			return false
 		}
 		s.ripe.Plus(&sec.hash)
@@ -144,7 +143,7 @@ func (s *Sums) setHash() *iblt.SetHash {
 	return &all
 }
 
-// Part is a group's records, without those of the recent seconds from some one on.
+// Part is a group's records, without those of some recent seconds.
 type Part struct {
 	Count  uint64
 	digest iblt.Digest
@@ -154,15 +153,15 @@ type Part struct {
 	UpTo changelog.Point
 }
 
-// PartBefore returns the records from before a second, with a sketch of some width unless that is 0.
+// Part returns the records that a cut leaves, with a sketch of some width unless that is 0.
 // The sums must be those of the count records that the group holds at head.
-func (s *Sums) PartBefore(unix int64, width iblt.Width, count uint64, head changelog.Point) Part {
+func (s *Sums) Part(cut Cut, width iblt.Width, count uint64, head changelog.Point) Part {
 	p := Part{Count: count, digest: s.Digest, hash: s.ripe, UpTo: head}
 	if width > 0 {
 		p.sketch = s.wholeSketch().Fold(width)
 	}
 	for _, sec := range s.unripe {
-		if sec.unix < unix {
+		if !cut.leavesOut(sec.unix, s.ripenedAt-sec.last) {
 			p.hash.Plus(&sec.hash)
 			continue
 		}

@@ -1,9 +1,6 @@
 package sums
 
 import (
-	"math"
-	"time"
-
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/iblt"
@@ -12,7 +9,7 @@ import (
 // Summary is what one replica tells another of a part of its records. A replica.Summary is one or two of them. The first
 // is the part in which the caller wants to hold all that the source does.
 type Summary struct {
-	Before int64 // as for PartBefore
+	Cut    Cut
 	digest iblt.Digest
 	Count  uint64
 	Sketch iblt.Sketch // nil in a probe
@@ -22,15 +19,9 @@ type Summary struct {
 	Deleted uint64
 }
 
-// Everything is the second that all records are before.
-const Everything = math.MaxInt64
-
-// RipeBefore returns the second that the ripe records are before just now.
-func RipeBefore() int64 { return time.Now().Unix() - RipeSeconds }
-
-// AppendSummary appends the summary of the part from before a second.
-func (p *Part) AppendSummary(b []byte, before int64, deleted uint64) []byte {
-	b = wire.AppendUint(p.digest.Append(wire.AppendUint(b, uint64(before))), p.Count)
+// AppendSummary appends the summary of the part that a cut has left.
+func (p *Part) AppendSummary(b []byte, cut Cut, deleted uint64) []byte {
+	b = wire.AppendUint(p.digest.Append(cut.append(b)), p.Count)
 	if b = wire.AppendBool(b, p.sketch != nil); p.sketch != nil {
 		b = p.sketch.Append(b)
 	}
@@ -41,7 +32,7 @@ func (p *Part) AppendSummary(b []byte, before int64, deleted uint64) []byte {
 func DecodeSummary(encoded replica.Summary) (parts []Summary) {
 	r := wire.NewReader([]byte(encoded))
 	for len(parts) == 0 || len(parts) == 1 && r.Len() > 0 {
-		s := Summary{Before: int64(r.Uint()), digest: iblt.ReadDigest(&r), Count: r.Uint()}
+		s := Summary{Cut: readCut(&r), digest: iblt.ReadDigest(&r), Count: r.Uint()}
 		if r.Bool() {
 			s.Sketch = iblt.Read(&r)
 		}
@@ -49,7 +40,7 @@ func DecodeSummary(encoded replica.Summary) (parts []Summary) {
 		parts = append(parts, s)
 	}
 	if r.Finish() != nil {
-		return []Summary{{Before: Everything}}
+		return []Summary{{Cut: Everything}}
 	}
 	return parts
 }

@@ -25,7 +25,7 @@ type Sums struct {
 	sketch iblt.Sketch // it may lack unripe decisions: see wholeSketch
 	// The set hash of all the records is that of the ripe ones, plus that of each second in unripe: see ripe.go.
 	unripe    []*second
-	ripenedAt int64 // the second that Ripen was last given
+	ripenedAt int64 // when Ripen was last called, by the node's own clock
 	Undecided Names // see isUnfinished. An ordinary promise can decide nothing, and nothing would ever remove its name
 	// few has the hash of each record, in no order, and is stored in place of the sketch. It is nil once there have been
 	// more than fewRecords, and must be set to nil by whatever changes the sketch other than by add.
@@ -46,8 +46,8 @@ func (s *Sums) Add(slot string, record []byte, t codec.Traits, was iblt.Digest) 
 	return now
 }
 
-// AddRecent is Add for a record with the hash now, which was written just after a point, and may be unripe at the present second.
-func (s *Sums) AddRecent(slot string, record []byte, t codec.Traits, was, now iblt.Digest, after changelog.Point, present int64) {
+// AddRecent is Add for a record with the hash now, which was written just after a point, and may be unripe at present.
+func (s *Sums) AddRecent(slot string, record []byte, t codec.Traits, was, now iblt.Digest, after changelog.Point, present *Present) {
 	s.addTo(s.secondOf(record, after, present), slot, record, t, was, now)
 }
 
