@@ -8,5 +8,8 @@ So each new connection spent 3.8 s of its 4 on the logs, and came to the same en
 
 **The fix.** A scan that is half done marks its group in the cursor, as one does that follows three short connections. `TestAScanGoesOnWithoutReadingTheEndedLogsAgain`.
 
-**What remains.** That run still fails, on its other group, whose logs do reach back. Each page reads all of the group's names again before it gives more, so a reader that never returns to one node is slow
-if those take most of 4 s. With real pages that needs millions of names in one group. A scan in its place would read the whole group, which is dearer still.
+**The run's other group** had logs that do reach back. Each page read all of the group's names again before it gave more, so a reader that never returned to one node crawled if those took most of a page's time.
+Three connections that were too short for the names led to a scan, but one decision after them began that count anew. Now it begins anew only once a connection has given decisions for a quarter of the time that the names took.
+So a reader either spends a fifth of its time on getting on, or goes on from its place by a scan. `TestPagesGetOnIfEachEndsJustAfterAChangeLogHasBeenRead`.
+
+A place in the replicas' logs was [rejected before](feed-did-not-get-on.md). The scan's cost is that it repeats the group's older decisions, which the feed may do.

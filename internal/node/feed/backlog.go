@@ -22,8 +22,9 @@ const (
 	maxLackedBytes, leastLackedBytes, bytesPerName = 16 << 20, 128 << 10, 48
 	// After readFor, a catch-up reads the names of no more groups than it needs to move the cursor.
 	readFor = 500 * time.Millisecond
-	// A group is scanned once maxTries connections in a row have been too short to read its names. A scan gets on with every page.
-	maxTries = 3
+	// A group is scanned once maxTries connections in a row have been too short to read its names, and then to give decisions for one
+	// part in givingShare of that time. A scan gets on with every page.
+	maxTries, givingShare = 3, 4
 )
 
 // knowledge is what a replica has of a slot, the most first.
@@ -108,9 +109,10 @@ func (b *backlog) of(tasks []*task) []lacked {
 
 // readNames fills and sorts a backlog for the first of some tasks, and returns for how many. That is one at least.
 func (c *catchUp) readNames(ctx context.Context, tasks []*task, b *backlog) int {
-	c.names = 0
+	c.names, c.repaid = 0, time.Time{}
 	c.begin(slices.DeleteFunc(slices.Clone(tasks), func(t *task) bool { return t.needsScan }))
-	for began, tried := time.Now(), false; len(c.queues) > 0 && ctx.Err() == nil; {
+	began, tried := time.Now(), false
+	for len(c.queues) > 0 && ctx.Err() == nil {
 		long := false // the first group's logs take more than a page
 		c.readOn(ctx, func(pages []*page) {
 			for _, p := range pages {
@@ -136,7 +138,9 @@ func (c *catchUp) readNames(ctx context.Context, tasks []*task, b *backlog) int 
 		tasks = tasks[:kept]
 	}
 	c.planScans(tasks)
-	b.sort()
+	if b.sort(); tried {
+		c.repaid = time.Now().Add(time.Since(began) / givingShare)
+	}
 	return len(tasks)
 }
 
@@ -146,6 +150,14 @@ func (c *catchUp) beginLong(ctx context.Context, group uint32) {
 		c.cursor.next, c.tries = group, map[uint32]uint64{group: c.cursor.parts[group].tries + 1}
 		c.send(ctx, step{})
 		c.tries = map[uint32]uint64{group: 0}
+	}
+}
+
+// endTriesIfRepaid comes before a step within a group.
+func (c *catchUp) endTriesIfRepaid(group uint32) {
+	if delete(c.tries, group); !time.Now().Before(c.repaid) {
+		c.setTries(group, 0)
+		c.cursor.setTries(group, 0)
 	}
 }
 
@@ -183,6 +195,7 @@ func (c *catchUp) fetchInOrder(ctx context.Context, tasks []*task, b *backlog) (
 				continue
 			} else if taken > 0 && names[taken-1].task == t {
 				reached = append(reached, position{t.group, names[taken-1].slot})
+				c.endTriesIfRepaid(t.group)
 			}
 			break
 		}

@@ -46,6 +46,8 @@ type catchUp struct {
 	width  int               // how many groups to take at once
 	tries  map[uint32]uint64 // for the next step
 	failed map[uint32]bool   // the nodes that have failed to give records
+	// repaid is from when the connection has given enough for the names that it has last read: see maxTries.
+	repaid time.Time
 	// inTurn says that the steps move cursor.next, and newLap that none has been sent in this lap.
 	inTurn, newLap bool
 	// trouble is that of this lap's first group that could not be read. The watcher is told it, as waiting, after the lap.

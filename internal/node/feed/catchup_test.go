@@ -270,3 +270,25 @@ func TestAScanGoesOnWithoutReadingTheEndedLogsAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestPagesGetOnIfEachEndsJustAfterAChangeLogHasBeenRead(t *testing.T) {
+	for _, c := range []struct {
+		wait  time.Duration
+		scans bool
+	}{{3200 * time.Millisecond, true}, {5 * time.Second, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			l, f := startLogs(t, 1)
+			p := pager{f, new(newCursor(l.layout, l.now())).encode(l.layout, ""), map[string]bool{}}
+			l.perPage, l.delay, l.value = 100, 100*time.Millisecond, strings.Repeat("v", pageBytes/8)
+			l.decide(rand.New(rand.NewPCG(1, 1)), 3000)
+			for turn := 0; !p.page(t, 3000, c.wait); turn++ {
+				if turn == 20 {
+					t.Fatalf("after 20 pages of %v it lacks %d decisions", c.wait, p.lacks(l))
+				}
+			}
+			if p.lacks(l) > 0 || l.listed > 0 != c.scans {
+				t.Errorf("with pages of %v it has skipped %d decisions, and listed %d pages", c.wait, p.lacks(l), l.listed)
+			}
+		})
+	}
+}

@@ -72,7 +72,7 @@ type cursor struct {
 type part struct {
 	stamp *stamp // nil if after is empty
 	after string
-	// tries counts the connections in a row that have read the group's change logs for long, and ended before they got on.
+	// tries counts the connections in a row that have read the group's change logs for long, and ended before they got far.
 	tries uint64
 }
 
@@ -126,7 +126,7 @@ func (c *cursor) reach(at position, began *stamp) {
 		s = began
 	}
 	if at.after != "" {
-		c.parts[at.group] = part{stamp: s, after: at.after, tries: c.parts[at.group].tries / maxTries * maxTries} // a scan goes on as one
+		c.parts[at.group] = part{stamp: s, after: at.after, tries: c.parts[at.group].tries}
 		return
 	}
 	c.since[at.group] = s
