@@ -67,10 +67,9 @@ func (e Election) mayGoOn(ctx context.Context, err error) bool {
 func (e Election) Campaign(ctx context.Context, holder string, lease time.Duration) (*Term, error) {
 	defer e.client.followMap()()
 	call := stream.LeaderCall{Op: stream.LeaderCampaign, Name: e.name, Holder: holder, Lease: lease}
-	for sent := (time.Time{}); ; {
-		if call.Token == "" { // a token is kept until it has an answer, or it could leave a term that nobody uses
-			call.Token, sent = rand.Text(), e.client.leaseTime()
-		}
+	// A token is kept until it is spent. A late copy of any of its requests may win, and another token would leave that term to nobody.
+	for call.Token = rand.Text(); ; {
+		sent := e.client.leaseTime()
 		e.client.lanes[renewalLane].connectFor(call.Request().Slot)
 		answer, err := e.client.RelayLeader(ctx, call)
 		if err == nil && answer.Token != "" && e.client.leaseTime().Sub(sent) < lease/5*2 {
@@ -84,12 +83,10 @@ func (e Election) Campaign(ctx context.Context, holder string, lease time.Durati
 			}
 			term.end(ErrDeposed)
 		}
-		if !errors.Is(err, ErrUnavailable) {
-			call.Token = ""
-		}
-		for known := answer.Leader; err == nil && known.Held; {
-			last := known
-			if known, err = e.awaitChange(ctx, known); err != nil {
+		if errors.Is(err, ErrDeposed) {
+			call.Token = rand.Text()
+		} else if last := answer.Leader; err == nil && last.Held {
+			if _, err = e.awaitChange(ctx, last); err != nil {
 				return nil, fmt.Errorf("%q last held term %d: %w", last.Holder, last.Term, err)
 			}
 		}

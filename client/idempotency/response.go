@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -62,15 +63,33 @@ type recorder struct {
 	written    http.Header // as it was with the status
 	status     int
 	head, body []byte
-	ctx        context.Context
-	wroteLate  bool // since ctx has ended
+
+	ctx       *watched
+	beganLate bool  // the handler has given its status, by WriteHeader, since ctx ended
+	looksThen int64 // at ctx, by its last write
 }
 
+// watched is a handler's context, which counts how often it is looked at.
+type watched struct {
+	context.Context
+	looks atomic.Int64
+}
+
+func (c *watched) Done() <-chan struct{}       { c.looks.Add(1); return c.Context.Done() }
+func (c *watched) Err() error                  { c.looks.Add(1); return c.Context.Err() }
+func (c *watched) Deadline() (time.Time, bool) { c.looks.Add(1); return c.Context.Deadline() }
+
 func record(next http.Handler, w http.ResponseWriter, r *http.Request, store func([]byte)) {
-	rec := &recorder{w: w, store: store, header: w.Header().Clone(), ctx: r.Context()}
+	rec := &recorder{w: w, store: store, header: w.Header().Clone(), ctx: &watched{Context: r.Context()}}
 	defer func() {
 		if rec.store != nil {
 			store(failed)
+		}
+	}()
+	r = r.WithContext(rec.ctx)
+	defer func() {
+		if r.MultipartForm != nil { // the server cleans up only the request that it has made
+			_ = r.MultipartForm.RemoveAll() // as it does
 		}
 	}()
 	next.ServeHTTP(rec, r)
@@ -108,10 +127,15 @@ func (rec *recorder) tooLarge() []byte {
 		"The request with this Idempotency-Key was answered with status %d, but that response is too large to replay. It may not have been carried out in full.", rec.status))
 }
 
-// hasGivenUp reports whether the handler has returned at its deadline without another word, as it may if an outer timeout has answered.
-// What it had written by then would pass for a success.
+// hasGivenUp reports whether the handler may have returned because of its deadline, as it may if an outer timeout has answered. What it had
+// written by then would pass for a success. It has not if it never looked at its context, or if it declared a success afterwards and looked no more.
 func (rec *recorder) hasGivenUp() bool {
-	return rec.ctx.Err() != nil && !rec.wroteLate && rec.status < http.StatusBadRequest && rec.written.Get("Content-Length") == ""
+	looks := rec.ctx.looks.Load()
+	if looks == 0 || rec.beganLate && looks == rec.looksThen {
+		return false
+	}
+	deadline, has := rec.ctx.Context.Deadline() // which a connection's timer may meet first
+	return has && !time.Now().Before(deadline) && rec.status < http.StatusBadRequest && rec.written.Get("Content-Length") == ""
 }
 
 // isCut reports whether the body lacks the length that the response states. A replay would pass it for whole.
@@ -135,8 +159,13 @@ func (rec *recorder) EnableFullDuplex() error { return nil } // the body has bee
 func (rec *recorder) Header() http.Header { return rec.header }
 
 func (rec *recorder) WriteHeader(status int) {
-	rec.wroteLate = rec.ctx.Err() != nil
-	if rec.status != 0 || status < http.StatusOK {
+	rec.beganLate = rec.beganLate || rec.status == 0 && status >= http.StatusOK && rec.ctx.Context.Err() != nil
+	rec.begin(status)
+}
+
+// begin comes before each write.
+func (rec *recorder) begin(status int) {
+	if rec.looksThen = rec.ctx.looks.Load(); rec.status != 0 || status < http.StatusOK {
 		return
 	}
 	rec.status, rec.written, rec.head = status, rec.header.Clone(), fmt.Appendf(nil, "%d\r\n", status)
@@ -151,7 +180,7 @@ func (rec *recorder) WriteHeader(status int) {
 }
 
 func (rec *recorder) Write(p []byte) (int, error) {
-	if rec.WriteHeader(http.StatusOK); rec.store != nil && len(rec.head)+len(rec.body)+len(p) > once.MaxBody {
+	if rec.begin(http.StatusOK); rec.store != nil && len(rec.head)+len(rec.body)+len(p) > once.MaxBody {
 		rec.release(rec.tooLarge())
 	}
 	if rec.store == nil {
@@ -164,7 +193,7 @@ func (rec *recorder) Write(p []byte) (int, error) {
 
 // Flush has no effect while the response is held back.
 func (rec *recorder) Flush() {
-	if rec.WriteHeader(http.StatusOK); rec.store == nil {
+	if rec.begin(http.StatusOK); rec.store == nil {
 		_ = http.NewResponseController(rec.w).Flush() // as in Write
 	}
 }

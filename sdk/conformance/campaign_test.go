@@ -54,3 +54,30 @@ func TestACampaignThatTakesLongerThanItsLeaseStillLeads(t *testing.T) {
 		c.driver(t, name, f.environment...).election(name, "campaign", "first", "2000").result().is(t, "running", "1")
 	})
 }
+
+// A copy of the first request, which a frozen node has kept, wins while the campaigner waits. With a new token, that would be a term for nobody.
+func TestACampaignTakesUpTheTermThatALateCopyHasWon(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, clients, func(t *testing.T, name string) {
+		f := c.startFront(t)
+		var first atomic.Pointer[string]
+		var hasWon atomic.Bool
+		f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+			status, body, token := 200, `{"term":2,"held":true,"holder":"standby"}`, r.FormValue("token")
+			switch {
+			case !strings.HasPrefix(r.URL.Path, "/v1/leaders/"):
+				return false
+			case r.Method == http.MethodGet:
+				time.Sleep(100 * time.Millisecond)
+				hasWon.Store(true)
+			case !hasWon.Load():
+				first.CompareAndSwap(nil, &token)
+				body = `{"term":1,"held":true,"holder":"rival"}`
+			case r.Method == http.MethodPost && token == *first.Load():
+				status, body = 201, `{"term":2,"held":true,"holder":"standby","token":"`+token+`"}`
+			}
+			return answerWith(status, "application/json", body)(node, w, r)
+		})
+		c.driver(t, name, f.environment...).election(name, "campaign", "standby", longTerm).result().is(t, "running", "2")
+	})
+}

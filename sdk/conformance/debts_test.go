@@ -137,3 +137,26 @@ with verdict.Client("`+addresses+`", credential="`+c.file(token)+`") as other:
 asyncio.run(client.close())
 `)
 }
+
+func TestACloseWaitsForAResultThatIsOnItsWay(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, clients, func(t *testing.T, name string) {
+		f := c.startFront(t)
+		var isSent, isClosing atomic.Bool
+		f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+			isSent.CompareAndSwap(false, r.Method == http.MethodPut)
+			if r.Method != http.MethodPut || isClosing.Load() {
+				return false
+			}
+			return refuse(503, "unavailable")(node, w, r)
+		})
+		d := c.driver(t, name, f.environment...)
+		d.once(name, 0, patience).running(t, 1).end("return", "receipt")
+		eventually(t, "the result is on its way", isSent.Load)
+		closed := d.begin("close", patience)
+		time.Sleep(300 * time.Millisecond)
+		isClosing.Store(true)
+		closed.result().is(t, "closed")
+		c.driver(t, "go").once(name, 0, patience/3).result().is(t, "replayed", "receipt", "1")
+	})
+}

@@ -177,13 +177,31 @@ func TestAGoHandlerThatGivesUpAtItsDeadlineHasNotSucceeded(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 3})
 	keyed := idempotency.Middleware(c.direct, "keys/", func(*http.Request) string { return "me" })
 	server := httptest.NewServer(http.TimeoutHandler(keyed(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if <-r.Context().Done(); r.URL.Path == "/late" {
+		switch ctx := r.Context(); r.URL.Path {
+		case "/heedless":
+			fmt.Fprintln(w, "paying")
+			time.Sleep(1100 * time.Millisecond)
+		case "/derived":
+			derived, cancel := context.WithCancel(ctx)
+			defer cancel()
+			<-derived.Done()
+			fmt.Fprintln(w, "paid the first of ten")
+		case "/loop":
+			for ctx.Err() == nil {
+				time.Sleep(1100 * time.Millisecond)
+				w.WriteHeader(http.StatusCreated)
+				fmt.Fprintln(w, "paid the first of ten")
+			}
+		case "/late":
+			<-ctx.Done()
 			w.WriteHeader(http.StatusCreated)
+		default:
+			<-ctx.Done()
 		}
 	})), time.Second, "timed out"))
 	defer server.Close()
 	s := &shop{t: t, address: server.Listener.Addr().String()}
-	for key, want := range map[string]int{"silent": 500, "late": 201} {
+	for key, want := range map[string]int{"silent": 500, "late": 201, "loop": 500, "derived": 500, "heedless": 200} {
 		var r reply
 		eventually(t, "a response is replayed", func() bool { r = s.ask("POST /"+key, "me", key, ""); return r.header.Get("Idempotent-Replayed") != "" })
 		if r.status != want {

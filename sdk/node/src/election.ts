@@ -84,8 +84,7 @@ export class Election {
     if (typeof holder !== 'string' || /\p{Cs}/u.test(holder) || !(typeof lease === 'number' && lease >= 1000 && lease <= 7 * 24 * 3600_000)) {
       throw new InvalidError('give the holder as text, and the lease as a number of milliseconds, from 1,000 to those of 7 days');
     }
-    for (;;) {
-      const token = drawKeys(1)[0]!;
+    for (let token = drawKeys(1)[0]!; ;) { // which is kept until it is spent, since a late copy of any of its requests may win
       const sent = leaseTime();
       try {
         heartbeat.cluster.tend();
@@ -100,10 +99,10 @@ export class Election {
           if (known.token && term.held) return term;
           ending.abort();
         }
-        while (known.held) known = await this.#awaitChange(known, limit);
+        if (known.held) await this.#awaitChange(known, limit);
       } catch (cause) {
-        if (cause instanceof DeposedError) continue; // it has won a term, which has ended before the answer came
-        throw cause instanceof UnavailableError ? new UnavailableError(`no term was won: ${cause.message}`, {cause}) : cause;
+        if (cause instanceof DeposedError) token = drawKeys(1)[0]!; // it has won a term, which has ended before the answer came
+        else throw cause instanceof UnavailableError ? new UnavailableError(`no term was won: ${cause.message}`, {cause}) : cause;
       }
     }
   }

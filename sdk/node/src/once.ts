@@ -206,7 +206,8 @@ export class Once {
     let answer: Answer | undefined;
     let isRecorded: boolean;
     try {
-      const response = await this.runs.ends.send(end);
+      const settle = this.runs.claims.hold();
+      const response = await this.runs.ends.send(end).finally(() => setImmediate(settle)); // by when it is a debt, if it has failed
       [answer, isRecorded] = [answerIn(response), response?.status === 201];
       while (answer.state === 'in progress') answer = await this.#awaitNews(answer, 0); // this run was superseded
     } catch (error) {

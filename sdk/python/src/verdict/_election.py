@@ -133,8 +133,9 @@ class AsyncElection:
         if not isinstance(holder, str) or type(lease) not in (int, float) or not 1 <= lease <= 7 * 24 * 3600:
             raise Invalid("give the holder as text, and the lease as a number of seconds, from 1 to those of 7 days")
         cluster, deadline = self._client._cluster, math.inf if timeout is None else monotonic() + timeout
+        token = secrets.token_hex(16)  # kept until it is spent, since a late copy of any of its requests may win
         while True:
-            token, sent = secrets.token_hex(16), lease_time()
+            sent = lease_time()
             try:
                 cluster.for_beats.tend()
                 bid = functools.partial(_ask, cluster, "POST", self.name, deadline, holder=holder, lease=f"{round(lease * 1000)}ms", token=token)
@@ -150,10 +151,10 @@ class AsyncElection:
                         if won and term.held:
                             unless_held.pop_all()
                             return term
-                while known.held:
-                    known = await self._await_change(known, deadline)
+                if known.held:
+                    await self._await_change(known, deadline)
             except Deposed:  # it has won a term, which has ended before the answer came
-                continue
+                token = secrets.token_hex(16)
             except Unavailable as error:
                 raise Unavailable(f"no term was won: {error}") from error
 

@@ -61,6 +61,11 @@ final class Claims {
     open++;
   }
 
+  /** Has a close wait for an end that is on its way. {@link #settle} must follow. */
+  synchronized void hold() {
+    open++;
+  }
+
   synchronized void settle() {
     open--;
     notifyAll();

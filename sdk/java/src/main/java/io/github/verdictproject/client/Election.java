@@ -92,8 +92,8 @@ public final class Election {
     if (lease.compareTo(Duration.ofSeconds(1)) < 0 || lease.compareTo(Duration.ofDays(7)) > 0) {
       throw new Invalid("give a lease from 1 s to 7 days");
     }
+    String token = Proposal.drawKey(); // which is kept until it is spent, since a late copy of any of its requests may win
     while (true) {
-      String token = Proposal.drawKey();
       String query = "?holder=" + URLEncoder.encode(holder, UTF_8) + "&lease=" + lease.toMillis() + "ms&token=" + token;
       double sent = leaseTime();
       try {
@@ -118,13 +118,14 @@ public final class Election {
             return term;
           }
         }
-        for (Leader known = answer.leader; known.held; ) {
-          known = awaitChange(known, deadline);
+        if (answer.leader.held) {
+          awaitChange(answer.leader, deadline);
         }
       } catch (Invalid e) {
         if (!e.isDeposed) { // or else it has won a term, which has ended before the answer came
           throw e;
         }
+        token = Proposal.drawKey();
       } catch (Unavailable e) {
         throw new Unavailable("no term was won: " + e.getMessage());
       }
