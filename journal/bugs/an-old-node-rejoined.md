@@ -14,4 +14,4 @@ Nodes of 0.3.0 and 0.2.0 are refused at any level, and the code that sent them n
 That test upgraded 0.2.0 and 0.3.0 one node at a time. It now does so for 0.4.0, and shows that the others are refused and then upgrade whole.
 
 **The cost.** A cluster of 0.3.0 stops once, or passes through 0.4.0. On that way one cut link can still stop a half-upgraded cluster after a reboot, since 0.3.0 takes no relayed introduction.
-The same scene between 0.4.0 and this release ends with a vote after 0.2 s.
+The same scene between 0.4.0 and this release ends with a vote after 0.2 s: see "a new node reboots beside a cut" and its twin in that test.

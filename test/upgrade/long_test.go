@@ -65,6 +65,8 @@ func TestEveryReleaseIsUpgradedInPlace(t *testing.T) {
 			t.Run("one node too early", func(t *testing.T) { upgradeOneNode(t, binary, "runs a release before 0.4.0", "holds data in format") })
 		default:
 			t.Run("one node too late", func(t *testing.T) { startOneOldNode(t, binary) })
+			t.Run("a new node reboots beside a cut", func(t *testing.T) { rebootBesideACut(t, binary, 0, 1) })
+			t.Run("an old node reboots beside a cut", func(t *testing.T) { rebootBesideACut(t, binary, 1) })
 			t.Run("a withdrawal", func(t *testing.T) { withdrawBesideOldNodes(t, binary) })
 			t.Run("one node at a time", func(t *testing.T) { upgradeInTurn(t, binary, release) })
 			t.Run("one node at a time under load", func(t *testing.T) { upgradeInTurnUnderLoad(t, binary) })
