@@ -213,6 +213,7 @@ Each bug has [a short entry of its own](bugs/README.md). These cover several:
 - [Tests that had been eased, and what became of each](eased-tests.md)
 - [Suspicions about 0.2.0 and its fixes, and what became of each](leads.md)
 - [What no node can tell](what-no-node-can-tell.md)
+- [The warnings for operators that stay](warnings-for-operators.md)
 - [Stamps: survivors disprove a disk that was put back](stamps.md)
 - [Leads in the core](leads-in-the-core.md)
 - [What a half-done step of 0.2.0 leaves in doubt is refused](half-done-steps-are-refused.md)

@@ -298,3 +298,22 @@ func TestTheCountBeforeADeletionIsNotThatOfAReplicaThatLags(t *testing.T) {
 		}
 	})
 }
+
+func TestALongRuleAndAShortOneThatWouldOverrideItAreRefusedTogether(t *testing.T) {
+	onWires(t, 3, 1, func(t *testing.T, w *wired) {
+		for _, c := range []struct {
+			prefix  string
+			days    int64
+			refused bool
+		}{
+			{"batch/", 30, false}, {"batch/2000-01-08/", 3650, true}, {"batch/2000/01/08", 3650, true},
+			{"batch/legal/", 3650, false}, {"batch/2000-01-08/", 20, false}, {"batch/", 10, true}, {"batch/", 20, false},
+		} {
+			rule := retention.Rule{Prefix: c.prefix, KeepSeconds: c.days * 24 * 3600}
+			rule.Watermark = time.Now().Add(-rule.Keep())
+			if _, err := w.members[0].Retention().SetRule(t.Context(), rule); errors.Is(err, retention.ErrMistaken) != c.refused || err != nil && !c.refused {
+				t.Errorf("%+v: %v", c, err)
+			}
+		}
+	})
+}

@@ -95,6 +95,8 @@ func (k *Coordinator) SetRule(ctx context.Context, rule Rule) (Rule, error) {
 		i, found := l.ruleFor(rule.Prefix)
 		if found && !rule.Paused && l.Rules[i].Compact && !rule.Compact { // it would delete names that it has always kept
 			return false, fmt.Errorf("the rule for %q was set with --yyyymmdd: give that flag again, or unset it first to change its notation; %w", rule.Prefix, ErrMistaken)
+		} else if err := l.checkOverlap(rule); err != nil {
+			return false, err
 		} else if found {
 			l.Rules[i] = rule
 		} else if l.Rules = slices.Insert(l.Rules, i, rule); len(encode(l.Rules)) > maxRuleBytes {
@@ -106,6 +108,25 @@ func (k *Coordinator) SetRule(ctx context.Context, rule Rule) (Rule, error) {
 		rule, _, err = k.ruleIn(ctx, takenIn, rule.Prefix)
 	}
 	return rule, err
+}
+
+// checkOverlap refuses a rule that would keep names for longer than another does, or the reverse. The shorter period would count.
+func (l *Ledger) checkOverlap(rule Rule) error {
+	for _, other := range l.active() {
+		for _, pair := range [][2]Rule{{rule, other}, {other, rule}} {
+			if wide, narrow := pair[0], pair[1]; !rule.Paused && wide.KeepSeconds < narrow.KeepSeconds && wide.covers(narrow) {
+				return fmt.Errorf("the rule for %q would retire the names under %q by the time in that prefix, sooner than their own rule: "+
+					"lengthen the first, or unset the second; %w", wide.Prefix, narrow.Prefix, ErrMistaken)
+			}
+		}
+	}
+	return nil
+}
+
+// covers reports whether the other's prefix goes on from this rule's with a time, so that this rule applies to its names.
+func (r Rule) covers(other Rule) bool {
+	r.Watermark = clockReading.Watermark
+	return other.Prefix != r.Prefix && r.Span().Contains(other.Prefix+"/")
 }
 
 // clockReading is a rule that no ledger holds. It has no period and nothing else holds it back, so its offer is the holder's wall clock.
