@@ -21,11 +21,11 @@ A begin reads the slot along with the log, and again after each wait. That stops
 To have the claimer look again afterwards would cost every first call a round trip, and still fail if that node died. So the claim is *void*: whoever finds an open claim reads its call's slot.
 A begin then releases it, and a look reports it as released. This also clears what a node of 0.4.0 has claimed for a withdrawn token.
 
-Two traces of such a claim remain, just as if it had arrived a moment before the withdrawal. It has used a fencing number and bound the name to its request. And if it is a takeover it stands, since the run before it may have taken effect.
+Such a claim has used a fencing number, just as if it had arrived a moment before the withdrawal. At first it also [bound the name to its request, and as a takeover deposed a live owner](bugs/withdrawn-claim-left-traces.md).
 
 ## A late copy after a takeover
 
 The search now requires that no name is stranded once all requests have ended. That needs one more rule. A caller runs and is taken over, the second run releases the name, and a late copy of the first begin claims it.
 To forbid every second claim would fail a caller that never heard of its first. So the end of a run that was taken over withdraws its call.
 
-`go test -tags heavy ./internal/core/once` searches thirteen scenarios completely. The largest has 210,000 states.
+`go test -tags heavy ./internal/core/once` searches sixteen scenarios completely. The largest has 260,000 states.

@@ -4,7 +4,6 @@ package server_test
 
 import (
 	"errors"
-	"strings"
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/lab/known"
@@ -36,24 +35,6 @@ func TestKnownIssueASealedNameOfAFailedClaimIsLaterCalledRetired(t *testing.T) {
 	if got := a.get("/v1/claims/x"); !got.says("problem:sealed") {
 		got.isProblem(410, "retired")
 		broken = errors.New("a name that was sealed without a holder is now called retired")
-	}
-	known.Issue(t, broken)
-}
-
-func TestKnownIssueALoserWhoseRivalAnImportLacksGets410AndLaterAnotherAnswer(t *testing.T) {
-	a, _, _ := startCluster(t)
-	old, _, _ := startCluster(t)
-	old.claim("A", "x").is(201, wonBy("A"))
-	old.claim("B", "x", "z").is(200, lostTo("x", "A"))
-	_, line, _ := strings.Cut(old.exportOf("z"), `{"slot"`)
-	line, _, _ = strings.Cut(line, "}")
-	a.askInHTTP1("POST", "/v1/import", `[{"slot"`+line+`}]`).has(`"conflicts":[]`)
-	first := a.claim("B", "x", "z")
-	a.claim("C", "x").is(201, wonBy("C"))
-	a.claim("B", "x", "z").is(200, lostTo("x", "C"))
-	var broken error
-	if first.says("problem:retired") {
-		broken = errors.New("a claim got 410, and later that it has lost")
 	}
 	known.Issue(t, broken)
 }

@@ -56,6 +56,20 @@ func TestADeadClaimantBlocksNobody(t *testing.T) {
 	eventually(t, "a rival has won", func() bool { return b.claim("B", "x", "y").says(wonBy("B")) })
 }
 
+func TestALoserHasStillLostAfterAnImportThatLacksItsRival(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	old, _, _ := startCluster(t)
+	old.claim("A", "x").is(201, wonBy("A"))
+	old.claim("B", "x", "z").is(200, lostTo("x", "A"))
+	_, line, _ := strings.Cut(old.exportOf("z"), `{"slot"`)
+	line, _, _ = strings.Cut(line, "}")
+	a.askInHTTP1("POST", "/v1/import", `[{"slot"`+line+`}]`).has(`"conflicts":[]`)
+	a.claim("B", "x", "z").is(200, lostTo("x", "an unknown owner"))
+	a.claim("C", "x").is(201, wonBy("C"))
+	a.claim("B", "x", "z").is(200, lostTo("x", "C"))
+}
+
 func TestAClaimIsRefusedUnlessItsMeaningIsClear(t *testing.T) {
 	t.Parallel()
 	a, _, _ := startCluster(t)

@@ -104,7 +104,7 @@ func TestAWithdrawalBindsNoRequestAndARepeatStoresNothing(t *testing.T) {
 		m.withdraw("unsent", aToken).is(204, "")
 		m.withdraw("unsent", aToken+"&fingerprint="+emptyRequest).is(204, "")
 	}
-	if stored := a.get("/v1/decisions?prefix=unsent/"); strings.Count(stored.body, `"slot"`) != 1 {
+	if stored := a.get("/v1/decisions?prefix=unsent/"); strings.Count(stored.body, `"slot"`) != 2 { // the withdrawal, and that it has found no claim
 		t.Errorf("the withdrawals have stored %s", stored.body)
 	}
 	b.begin("unsent?token="+aToken).isProblem(409, "no-such-run")
@@ -142,6 +142,44 @@ func TestAClaimThatWinsAfterItsWithdrawalIsVoid(t *testing.T) {
 }
 
 // An export may lack the takeover between a claim and a later run's result.
+// In the next two tests a claim is copied from another name, as if its proposal had been on its way during the withdrawal.
+
+func TestAClaimThatArrivesAfterItsWithdrawalBindsNoRequest(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	another := "?fingerprint=" + strings.Repeat("1", 64)
+	a.begin("model?token=" + aToken)
+	a.withdraw("pay", aToken).is(204, "")
+	a.propose("pay/once/0", a.read("model/once/0").body)
+	b.begin("pay"+another).stands(201, "claimed", 2)
+	a.begin("pay?fingerprint="+emptyRequest).isProblem(422, "mismatch")
+
+	b.begin("model"+another).isProblem(422, "mismatch") // which is final, since this claim has come first
+	a.withdraw("model", aToken).is(204, "")
+	b.begin("model"+another).isProblem(422, "mismatch")
+}
+
+func TestARunCanEndAfterATakeoverThatIsWithdrawn(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	a.begin("model?token=" + otherToken)
+	a.begin("model?take_over=1&token="+aToken).stands(201, "claimed", 2)
+	for _, name := range []string{"pay", "idle"} {
+		a.begin(name+"?token="+otherToken).stands(201, "claimed", 1)
+		a.withdraw(name, aToken).is(204, "")
+		a.propose(name+"/once/1", a.read("model/once/1").body)
+		b.begin(name).stands(202, "in progress", 2)
+	}
+	for _, m := range []*member{a, b} {
+		m.end("pay?run=0."+otherToken, "paid").stands(201, "succeeded", 1)
+		m.begin("pay?take_over=2").stands(200, "succeeded", 1)
+		m.end("idle?as=release&run=0."+otherToken, "").stands(201, "released", 2)
+	}
+	a.begin("idle?token="+otherToken).stands(200, "released", 2)
+	b.begin("idle").stands(201, "claimed", 3)
+	b.end("model?run=0."+otherToken, "paid").stands(202, "in progress", 2)
+}
+
 func TestAnEndDoesNotFillTheGapBeforeAResult(t *testing.T) {
 	t.Parallel()
 	a, b, _ := startCluster(t)

@@ -78,6 +78,12 @@ var eitherWay = []scenario{{
 	budgets: map[string]int{"loss": 2},
 	goals:   []string{"A retired", "B retired", "?x won"},
 }, {
+	name:    "lost-rival",
+	before:  []task{"A:x", "B:xy"},
+	nodes:   [][]task{{"B:xy", "C:x", "B:xy"}},
+	budgets: map[string]int{"loss": 3},
+	goals:   []string{"B lost", "C won"},
+}, {
 	name:    "restore",
 	before:  []task{"D:x", "A:xy"},
 	nodes:   [][]task{{"A:xy"}, {"B:x", "?x"}},
@@ -324,6 +330,7 @@ var plantedBugs = []struct{ name, file, right, wrong, scenario, words string }{
 	{"a holder is told though its proof is sealed", "sealed.go", "found[i].State != chain.Decided {", "found[i].State == chain.Gone {", "seal-all-unshared", "lost a holder|retired for no reason"},
 	{"a stored refusal hides the holder", "claim.go", "now.Claim == k.win.Claim:", "now.Claim == k.win.Claim || why == Retired:", "retire-rival-unshared", "lost a holder"},
 	{"a former winner is told that it holds none", "claim.go", "k.all.heldBy(k.win.Claim) >= 0 || now.Claim == k.win.Claim:", "false:", "import", "holds none|loses to no rival"},
+	{"a loser whose rival is lost is not told that it has lost", "claim.go", "case why == Lost && (", "case false && (", "lost-rival", "has lost, and is called"},
 	{"a claim concedes to a rival that has not won", "claim.go", "fate.Outcome == Won && fate.Claim != k.win.Claim", "fate.Claim != k.win.Claim", "queue", "retired for no reason"},
 	{"a listing lacks an overtaken holder", "claim.go", "k.win.Name = len(c.Names)", "k.win.Name = 0", "listing-one", "who has not won it|held twice"},
 	{"a listing leaves an attempt open", "names.go", "mine != \"\" || ns[0].sealed", "mine != \"\"", "listing", "won after it was called sealed|who has not won it|sealed before"},

@@ -6,6 +6,7 @@
 //   - row.go: finding the last of many intents or attempts
 //   - sealed.go: keeping a win that a seal has overtaken
 //   - listing.go: showing such a win in listings
+//   - parts.go: leaving out of a restore or an import the claims of which it has only a part
 //
 // An intent points to the fate of an attempt. An attempt wins only if it has an intent on every name, and an intent is proposed
 // only after all earlier ones of its name have failed. So no two claims win one name. An attempt that is in the way is made to yield,
@@ -64,6 +65,9 @@ type Answer struct {
 	Outcome     Outcome
 	Name, Owner string
 }
+
+// UnknownOwner stands for the rival of a claim that has lost, if a restore lacks that rival.
+const UnknownOwner = "an unknown owner"
 
 // call is one copy of a claim at work.
 type call struct {
@@ -247,6 +251,8 @@ func (k *call) refuse(why Outcome, cause *name) (_ Answer, err error) {
 	case k.all.heldBy(k.win.Claim) >= 0 || now.Claim == k.win.Claim: // it had won before a restore, so it must not be told that it holds none
 	case now.Outcome == Won:
 		return Answer{Lost, cause.name, now.Owner}, nil
+	case why == Lost && (now.Outcome == Free || now.Outcome == Sealed): // a restore has lost the rival, and another may yet take the name
+		return Answer{Lost, cause.name, UnknownOwner}, nil
 	case why == Sealed && now.Outcome != Retired:
 		return Answer{Outcome: Sealed, Name: cause.name}, nil
 	}

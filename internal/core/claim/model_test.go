@@ -55,6 +55,12 @@ type scenario struct {
 
 func (s *scenario) retirable() string { return cmp.Or(s.retires, s.closes) }
 
+// hasWon reports whether a claim is one from before the search that has no live rival before it.
+func (s *scenario) hasWon(t task) bool {
+	first := slices.IndexFunc(s.before, func(t task) bool { return t[0] < 'D' })
+	return first >= 0 && s.before[first].same() == t
+}
+
 // allShare reports whether every claim shares its fates. Nothing then excuses a name that is stranded, or a claim that is cut short.
 func (s *scenario) allShare() bool {
 	return !strings.Contains(fmt.Sprint(s.before, s.nodes), ";")
@@ -479,7 +485,11 @@ func (w *world) judgeClaim(t task, a Answer, excused bool) {
 		}
 	case Lost:
 		require(a.Owner != "" && a.Owner != string(t[:1]) && strings.Contains(t.names(), a.Name), "%s loses to no rival", t)
-		w.tell(a.Name, a.Owner)
+		if a.Owner != UnknownOwner {
+			w.tell(a.Name, a.Owner)
+		} else {
+			require(w.lost > 1, "%s loses to no rival", t)
+		}
 	case Sealed:
 		require((a.Name == w.sealed || w.shut[a.Name]) && (w.lost > 1 || len(w.winners(a.Name)) == 0 || w.mayBeCut(a.Name)), "%s is refused for no reason", t)
 		if len(w.winners(a.Name)) > 0 && w.lost == 0 {
@@ -491,6 +501,8 @@ func (w *world) judgeClaim(t task, a Answer, excused bool) {
 		return
 	default:
 		require(w.lost > 1 || w.retired != "" && (excused || strings.Contains(t.names(), w.retired)), "%s is called %s for no reason", t, a.Outcome)
+		refusal, _ := recordIn(w.peek(fateSlot(t.names()[len(t.names())-1:], w.ids[t], 0)))
+		require(refusal.Outcome != Lost || w.retired != "" || w.scenario.hasWon(t), "%s has lost, and is called %s", t, a.Outcome)
 		w.answers[t] = cmp.Or(w.answers[t], a)
 		return
 	}
@@ -498,6 +510,9 @@ func (w *world) judgeClaim(t task, a Answer, excused bool) {
 		require(a.Outcome == Won || w.told[name] != string(t[:1]) && !strings.Contains(w.slots[holderSlot(name)], w.ids[t]), "%s is told that it holds none, and holds %s", t, name)
 	}
 	if first := w.answers[t]; first.Outcome != Retired {
+		if first.Owner == UnknownOwner {
+			first.Owner = a.Owner
+		}
 		require(cmp.Or(first, a) == a, "%s was told %v, and is now told %v", t, first, a)
 	}
 	w.answers[t], w.settled[t] = a, w.settled[t] || w.retired == ""

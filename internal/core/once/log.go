@@ -54,6 +54,8 @@ type Log struct {
 	released int    // each run up to this one is known to have done nothing
 	doubted  string // who claimed the run after that, if its claim has been seen
 	takeover bool   // Last has followed a claim
+	reached  int    // the highest fencing number
+	bound    bool   // the name is for the request of Last for ever. Until then an open claim binds it, unless that is void.
 
 	calls [1024]byte // a bit for each call that a record has named, by its hash
 }
@@ -161,9 +163,12 @@ func (c *Call) take(n int, found chain.Slot) error {
 	r, ok := Decode(found.Value, n, c.Last)
 	if !ok {
 		return ErrInvalid
-	} else if c.Digest != "" && r.Digest != c.Digest {
+	}
+	mayBeLate := r.Kind == Claim && c.Last.Kind != Claim || r.Kind == Release && r.Body == lateText
+	if c.bound = c.bound || !mayBeLate; c.bound && c.isForeign(r) {
 		return ErrMismatch
 	}
+	c.reached = max(c.reached, r.Fence)
 	if r.Fence == c.released+1 && r.Kind == Release {
 		c.released, c.doubted = r.Fence, ""
 	} else if r.Fence == c.released+1 && r.Kind == Claim {
@@ -174,6 +179,8 @@ func (c *Call) take(n int, found chain.Slot) error {
 	c.Last, c.Next, c.takeover, c.sealed = r, n+1, c.Last.Kind == Claim, false
 	return nil
 }
+
+func (c *Call) isForeign(r Record) bool { return c.Digest != "" && r.Digest != c.Digest }
 
 // owns reports whether the last record is the call's own claim.
 func (c *Call) owns() bool { return c.ID != "" && c.Last.Kind == Claim && c.Last.Owner().Call == c.ID }

@@ -44,6 +44,8 @@ type world struct {
 
 	slots    map[int]string // those of the log, and of the withdrawals
 	left     uint64         // a bit for each caller whose withdrawal is confirmed
+	void     uint64         // and for each that had no claim in the log by then
+	refused  []string       // the requests that were told of a mismatch
 	sealed   int            // 1 if only a far slot is, and 2 if all are
 	requests []request
 	runs     map[int]run // by fencing number
@@ -60,7 +62,7 @@ type request struct {
 	slot   int    // of an end's claim
 	orphan bool   // nobody waits for its answer
 	doubt  bool   // an earlier copy has got no answer
-	late   bool   // it has begun, or ended its wait, after its withdrawal was confirmed
+	late   bool   // it has begun, or ended its wait, after its withdrawal was confirmed; for an end, after that of its run's takeover
 	views  []view // one for each step so far
 	// It waits for the reads of some slots, or for the proposal of a value for one.
 	slots   uint64
@@ -103,12 +105,14 @@ type replay struct {
 	live  bool // it reads the slots as they are, and takes no steps
 }
 
-// withdrawals is where those slots are, by their callers' numbers.
-const withdrawals = 56
+// withdrawals is where those slots are, by their callers' numbers. Those that say that there was no claim follow from unclaimed on.
+const withdrawals, unclaimed = 56, 60
 
 func numberOf(slot string) int {
 	if _, n, ok := CutSlot(slot); ok {
 		return n
+	} else if strings.Contains(slot, separator+"u-") {
+		return unclaimed + int(slot[len(slot)-1]-'0')
 	}
 	return withdrawals + int(slot[len(slot)-1]-'0')
 }
@@ -234,6 +238,11 @@ func (w *world) Act(env *check.Env, action string) {
 	case "do":
 		r := w.requests[i]
 		w.requests = slices.Delete(w.requests, i, i+1)
+		if r.do == End && len(r.views) == 0 {
+			takeover, _ := Decode(w.slots[r.slot+1], 0, Record{})
+			call := takeover.Owner().Call
+			r.late = takeover.Kind == Claim && call != "" && w.left&(1<<(numberOf(call)-withdrawals)) != 0 && w.slots[numberOf(call)] == withdrawn
+		}
 		if r.value != "" {
 			require(!r.late || !strings.Contains(r.value, " claim "), "a call claims after its withdrawal was confirmed")
 			w.propose(bits.TrailingZeros64(r.slots), r.value)
@@ -271,6 +280,12 @@ func (w *world) propose(n int, value string) bool {
 
 func (w *world) start(r request) { w.run(nil, r) }
 
+// isLate reports whether a record is a claim that has arrived after its withdrawal was confirmed.
+func (w *world) isLate(r Record) bool {
+	call := r.Owner().Call
+	return r.Kind == Claim && call != "" && w.void&(1<<(numberOf(call)-withdrawals)) != 0
+}
+
 // run takes a request as far as its results go. If it ends there, its caller takes the answer.
 func (w *world) run(env *check.Env, r request) {
 	p, s := w.plans[r.caller], &replay{request: &r, world: w}
@@ -283,7 +298,7 @@ func (w *world) run(env *check.Env, r request) {
 		q.Wait = 1
 	}
 	a, err := c.Serve(s, q)
-	require(!r.late || !a.Won, "a call is told to run after its withdrawal was confirmed")
+	require(!r.late || r.do != Begin || !a.Won, "a call is told to run after its withdrawal was confirmed")
 	switch {
 	case err == errWaits:
 		if r.asked = (view{}); r.value == "" {
@@ -299,9 +314,13 @@ func (w *world) run(env *check.Env, r request) {
 		env.Reach("no run")
 	case err != nil:
 		require(err == ErrMismatch && r.do != Withdraw && p.digest != w.last().Digest, "a call fails: %v", err)
+		require(slices.ContainsFunc(w.records(), func(r Record) bool { return r.Kind == Claim && !w.isLate(r) || r.Kind.IsFinal() }), "a late claim binds the name")
 		env.Reach("mismatch")
+		w.refused = slices.Compact(slices.Sorted(slices.Values(append(slices.Clip(w.refused), p.digest))))
 	case r.do == Withdraw:
-		w.left |= 1 << r.caller
+		if w.left |= 1 << r.caller; !slices.ContainsFunc(w.records(), func(r Record) bool { return r.Owner().Call == c.ID }) {
+			w.void |= 1 << r.caller
+		}
 		w.judgeWithdrawal(env, c)
 	case a.Won && r.do == Begin:
 		w.act(env, a.Record.Fence, run{p.takeOver, p.end == Release})
@@ -311,6 +330,9 @@ func (w *world) run(env *check.Env, r request) {
 	case a.Won:
 		require(w.records()[r.slot].Owner().Call == c.ID, "a caller has ended another's run")
 		require(slices.Contains(slices.Collect(maps.Values(w.slots)), a.Record.Encode()), "an end is called recorded, and is not")
+		if w.slots[r.slot+1] != a.Record.Encode() {
+			env.Reach("a " + string(p.end) + " passes a takeover")
+		}
 		w.tell(env, a.Record, p.digest)
 	case a.State == Sealed:
 		env.Reach("sealed")
@@ -320,6 +342,7 @@ func (w *world) run(env *check.Env, r request) {
 		env.Reach("unfinished")
 		require(w.sealed > 1, "a run is called unfinished, and may yet end")
 	default:
+		require(r.do != End || !r.late || w.last().Kind != Claim || len(w.numbers()) > r.slot+2, "a withdrawn takeover keeps a run from ending")
 		w.tell(env, a.Record, p.digest)
 	}
 	if r.do == Begin && r.doubt && !a.Won && err == nil && a.State != Ended {
@@ -397,14 +420,19 @@ func (w *world) tell(env *check.Env, r Record, digest string) {
 }
 
 func (w *world) judgeLog() {
+	require(!slices.Contains(w.refused, w.last().Digest), "a request claims after it was told of a mismatch")
 	var last Record
 	spent := map[string]bool{}
 	for _, r := range w.records() {
-		require(r.Fence >= last.Fence && (last.Kind == "" || r.Digest == last.Digest), "%q follows %q", r.Encode(), last.Encode())
+		_, ran := w.runs[last.Fence]
+		passes, unbound := r.Kind.IsFinal() && last.Kind == Claim && !ran, last.Kind == "" || last.Body == lateText
+		require((r.Fence >= last.Fence || passes) && (unbound || r.Digest == last.Digest), "%q follows %q", r.Encode(), last.Encode())
 		require(r.Kind != Claim || !spent[r.Owner().Call], "a call claims after it has let go, and nobody will run that")
 		require(r.Kind != Claim || last.Kind != Claim || last.Owner().Heartbeat == "silent" || last.Owner().Call == "", "an owner is taken over that was not silent")
 		require(last.Kind != "" || r.Kind == Claim || w.told != "", "a withdrawal binds the name to a request")
-		if r.Kind == Release {
+		if r.Kind == Release && r.Body == lateText {
+			spent[last.Owner().Call] = true
+		} else if r.Kind == Release {
 			spent[strings.Trim(r.Body[strings.LastIndex(r.Body, " ")+1:], "[]")] = true
 		}
 		last = r

@@ -17,8 +17,8 @@ const (
 
 	separator = "/once/"
 	maxCallID = 22
-	// withdrawn is the value of a withdrawal's slot.
-	withdrawn = "withdrawn"
+	// withdrawn is the value of a withdrawal's slot. That of a call which has had its run, and was taken over, is superseded.
+	withdrawn, superseded = "withdrawn", "superseded"
 	// emptyDigest is that of the empty request.
 	emptyDigest = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
 )
@@ -38,6 +38,9 @@ func CutSlot(slot string) (name string, n int, ok bool) {
 
 // withdrawalSlot returns the slot that is decided once a call is withdrawn. It is sealed, retired and exported with the name's log.
 func withdrawalSlot(name, call string) string { return name + separator + "w-" + call }
+
+// unclaimedSlot returns the slot that is decided if a withdrawal was stored before any claim of its call.
+func unclaimedSlot(name, call string) string { return name + separator + "u-" + call }
 
 // isCallID reports whether text may be a [Call.ID], and so end a slot's name.
 func isCallID(text string) bool {

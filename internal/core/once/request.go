@@ -80,7 +80,7 @@ func (c *Call) Serve(n Node, r Request) (Answer, error) {
 	switch r.Op {
 	case Withdraw:
 		c.Digest = "" // whatever the request was
-		err = c.withdraw(n)
+		err = c.withdraw(n, withdrawn)
 		return Answer{Won: c.spent || c.sealed || c.Last.Kind.IsFinal()}, err
 	case End:
 		if end, recorded, err := c.end(n, r.Claim, r.Kind, r.Body); recorded || err != nil {
@@ -88,7 +88,7 @@ func (c *Call) Serve(n Node, r Request) (Answer, error) {
 		}
 		// If the run was taken over, the name may become free. A late copy of its begin must not claim it then.
 		if err = c.find(n); err == nil && c.Next > r.Claim+1 && !c.Last.Kind.IsFinal() && !c.spent && !c.sealing {
-			err = c.withdraw(n)
+			err = c.withdraw(n, superseded)
 		}
 	case Begin:
 		err = c.find(readingAlong{n, c})
@@ -97,7 +97,7 @@ func (c *Call) Serve(n Node, r Request) (Answer, error) {
 	}
 	if err != nil {
 		return Answer{}, err
-	} else if r.TakeOver > c.Last.Fence {
+	} else if r.TakeOver > c.reached {
 		return Answer{}, ErrNoFence
 	} else if c.Digest == "" && r.TakeOver == c.Last.Fence { // whoever names the run may not know its request
 		c.Digest = c.Last.Digest

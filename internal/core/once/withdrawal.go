@@ -8,22 +8,30 @@ import "github.com/verdict-project/verdict/internal/core/chain"
 // A begin reads that slot before it claims. But a claim that was proposed just before the withdrawal may win at any later time, and
 // the node that proposed it may then die. So such a claim is void: whoever finds an open claim reads the slot of its call, and releases it.
 //
+// A caller who is told of a mismatch withdraws nothing, so that answer must be final. It is given only for a claim that was decided
+// before its withdrawal. A withdrawal that has been stored, and then finds no claim, says so in a second slot before it is confirmed. A claim
+// of that call is then late: nobody can have taken it for a run, so its release leaves the name free for any request.
+//
 // A takeover is never void. The run before it may have taken effect, and a caller who has asked for no takeover could then repeat it.
+// But once its call is withdrawn it has run nothing, and never will. So the run before it may still end, in the slot after it.
 
 // withdrawalText begins the body of a void claim's release. Release 0.4.0 stored each withdrawal so.
 const withdrawalText = "its caller left before the action began ["
 
+// lateText is the body of a late claim's release.
+const lateText = "its caller had left before the claim arrived"
+
 func withdrawalOf(call string) string { return withdrawalText + call + "]" }
 
 // withdraw sees to it that the call keeps the name from nobody, now or later. A repeat only reads.
-func (c *Call) withdraw(s Slots) error {
+func (c *Call) withdraw(s Slots, value string) error {
 	slot := withdrawalSlot(c.Name, c.ID)
 	stored, err := s.Read([]string{slot})(0)
 	if err == nil && stored.State == chain.Undecided {
 		if err = c.find(s); err != nil || c.Last.Kind.IsFinal() {
 			return err
 		}
-		stored, err = s.Propose(slot, withdrawn)
+		stored, err = s.Propose(slot, value)
 	}
 	if err != nil {
 		return err
@@ -32,7 +40,9 @@ func (c *Call) withdraw(s Slots) error {
 	}
 	// The log is read after the withdrawal is stored. So a claim that is missed here is void for all who find it, and keeps nobody waiting.
 	if err = c.find(s); err == nil && c.owns() && !c.takeover && !c.sealed {
-		err = c.propose(s, c.voidRelease())
+		err = c.releaseVoid(s)
+	} else if err == nil && stored.State == chain.Decided && !c.bound && !c.owns() && !c.spent && !c.sealed {
+		err = c.noteUnclaimed(s)
 	}
 	if err == nil && stored.State == chain.Void && !c.sealed && !c.Last.Kind.IsFinal() {
 		return ErrPartlySealed
@@ -40,9 +50,27 @@ func (c *Call) withdraw(s Slots) error {
 	return err
 }
 
-// claimIsVoid reports whether the last record is the claim of a withdrawn call. Of its own claim a begin learns by readOwnWithdrawal.
+func (c *Call) noteUnclaimed(s Slots) error {
+	slot := unclaimedSlot(c.Name, c.ID)
+	found, err := s.Read([]string{slot})(0)
+	if err == nil && found.State == chain.Undecided {
+		_, err = s.Propose(slot, withdrawn)
+	}
+	return err
+}
+
+// claimIsVoid reports whether the last record is the claim of a withdrawn call. Any other claim must be for the call's request.
 func (c *Call) claimIsVoid(s Slots) (bool, error) {
-	if c.Last.Kind != Claim || c.takeover || c.sealed || c.checked == c.Next || c.owns() && !c.spent || !isCallID(c.Last.Owner().Call) {
+	void, err := c.claimIsWithdrawn(s)
+	if err == nil && !void && c.Last.Kind == Claim && c.isForeign(c.Last) {
+		err = ErrMismatch
+	}
+	return void, err
+}
+
+// claimIsWithdrawn leaves a begin's own claim to readOwnWithdrawal.
+func (c *Call) claimIsWithdrawn(s Slots) (bool, error) {
+	if c.Last.Kind != Claim || c.takeover || c.sealed || c.checked == c.Next || c.owns() && !c.spent && !c.isForeign(c.Last) || !isCallID(c.Last.Owner().Call) {
 		return false, nil
 	}
 	found, err := s.Read([]string{withdrawalSlot(c.Name, c.Last.Owner().Call)})(0)
@@ -55,6 +83,34 @@ func (c *Call) claimIsVoid(s Slots) (bool, error) {
 // voidRelease returns the record that ends the last claim, whose call is withdrawn.
 func (c *Call) voidRelease() Record {
 	return Record{Kind: Release, Digest: c.Last.Digest, Fence: c.Last.Fence, Body: withdrawalOf(c.Last.Owner().Call)}
+}
+
+func (c *Call) releaseVoid(s Slots) error {
+	release := c.voidRelease()
+	if !c.bound {
+		if unclaimed, err := s.Read([]string{unclaimedSlot(c.Name, c.Last.Owner().Call)})(0); err != nil {
+			return err
+		} else if unclaimed.State == chain.Decided {
+			release.Body = lateText
+		}
+	}
+	return c.propose(s, release)
+}
+
+// passTakeover reports whether what has taken the slot of the call's end is a withdrawn takeover. It then fits the end to the slot after that.
+func (c *Call) passTakeover(s Slots, found chain.Slot, end *Record) (bool, error) {
+	takeover, ok := Decode(found.Value, c.Next, c.Last)
+	if !ok || takeover.Kind != Claim || !isCallID(takeover.Owner().Call) {
+		return false, nil
+	}
+	stored, err := s.Read([]string{withdrawalSlot(c.Name, takeover.Owner().Call)})(0)
+	if err != nil || stored.Value != withdrawn {
+		return false, err
+	} else if end.Kind == Release { // it will not follow the call's own claim, so only a withdrawal keeps a late begin from claiming again
+		end.Fence = takeover.Fence
+		_, err = s.Propose(withdrawalSlot(c.Name, c.ID), superseded)
+	}
+	return true, err
 }
 
 // readOwnWithdrawal sets cleared, or else what keeps the call from claiming.
