@@ -331,7 +331,7 @@ var plantedBugs = []struct{ name, file, right, wrong, scenario, words string }{
 	{"a stored refusal hides the holder", "claim.go", "now.Claim == k.win.Claim:", "now.Claim == k.win.Claim || why == Retired:", "retire-rival-unshared", "lost a holder"},
 	{"a former winner is told that it holds none", "claim.go", "k.all.heldBy(k.win.Claim) >= 0 || now.Claim == k.win.Claim:", "false:", "import", "holds none|loses to no rival"},
 	{"a loser whose rival is lost is not told that it has lost", "claim.go", "case why == Lost && (", "case false && (", "lost-rival", "has lost, and is called"},
-	{"a claim concedes to a rival that has not won", "claim.go", "fate.Outcome == Won && fate.Claim != k.win.Claim", "fate.Claim != k.win.Claim", "queue", "retired for no reason"},
+	{"a claim concedes to a rival that has not won", "claim.go", "fate.Outcome == Won && fate.Claim != k.win.Claim", "fate.Claim != k.win.Claim", "queue", "loses to no rival"},
 	{"a listing lacks an overtaken holder", "claim.go", "k.win.Name = len(c.Names)", "k.win.Name = 0", "listing-one", "who has not won it|held twice"},
 	{"a listing leaves an attempt open", "names.go", "mine != \"\" || ns[0].sealed", "mine != \"\"", "listing", "won after it was called sealed|who has not won it|sealed before"},
 	{"a fate is not shared", "claim.go", "c.Shares && len(c.Names) > 1", "false", "retire-late", "shows the name"},

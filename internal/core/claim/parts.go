@@ -3,6 +3,7 @@ package claim
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -32,6 +33,8 @@ type Part struct {
 	// Held has the names whose holders are in the copy, and Names is how many the claim has.
 	Held  []string
 	Names int
+	// Place is the least of those of its holders and its fate.
+	Place int
 
 	fate    string              // the slot of the attempt that has won
 	intents map[string][]string // the names, by the slots of their fates
@@ -45,6 +48,7 @@ type Origin struct {
 	// Native says that the cluster which was copied has made the decision itself, and that the copy lacks only later ones under Prefix.
 	Native bool
 	Prefix string
+	Place  int // any number
 }
 
 // piece is a slot of a claim that has a shared fate.
@@ -110,7 +114,7 @@ func (ps *Parts) Gather(slot, value string, from Origin) {
 	}
 	part := ps.parts[p.Claim]
 	if part == nil {
-		part = &Part{intents: map[string][]string{}, copied: from.Prefix}
+		part = &Part{intents: map[string][]string{}, copied: from.Prefix, Place: math.MaxInt}
 		ps.parts[strings.Clone(p.Claim)] = part
 	}
 	name, fate := strings.Clone(p.name), strings.Clone(p.fate)
@@ -118,9 +122,9 @@ func (ps *Parts) Gather(slot, value string, from Origin) {
 	case p.Outcome != Won:
 		part.intents[fate] = append(part.intents[fate], name)
 	case name == "":
-		part.fate = fate
+		part.fate, part.Place = fate, min(part.Place, from.Place)
 	default:
-		part.Held = append(part.Held, name)
+		part.Held, part.Place = append(part.Held, name), min(part.Place, from.Place)
 	}
 	if end := strings.LastIndex(fate, proofName); end >= 0 {
 		part.common = fate[:end]
