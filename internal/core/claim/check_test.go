@@ -183,6 +183,12 @@ var onlyShared = []scenario{{
 	budgets: map[string]int{"seal": 1},
 	goals:   []string{"A won", "B won", "!x won", "!x sealed"},
 }, {
+	name:    "feed",
+	nodes:   [][]task{{"A:xy"}, {"~x"}},
+	closes:  "x",
+	budgets: map[string]int{"death": 1, "seal": 1},
+	goals:   []string{"A won", "a feed adds a holder", "a second attempt"},
+}, {
 	name:   "queue",
 	nodes:  [][]task{{"A:xy"}, {"B:y"}},
 	queues: true,
@@ -334,6 +340,9 @@ var plantedBugs = []struct{ name, file, right, wrong, scenario, words string }{
 	{"a claim concedes to a rival that has not won", "claim.go", "fate.Outcome == Won && fate.Claim != k.win.Claim", "fate.Claim != k.win.Claim", "queue", "loses to no rival"},
 	{"a listing lacks an overtaken holder", "claim.go", "k.win.Name = len(c.Names)", "k.win.Name = 0", "listing-one", "who has not won it|held twice"},
 	{"a listing leaves an attempt open", "names.go", "mine != \"\" || ns[0].sealed", "mine != \"\"", "listing", "won after it was called sealed|who has not won it|sealed before"},
+	{"a feed leaves an overdue attempt open", "listing.go", "if in.Overdue {", "if false {", "feed", "may yet win"},
+	{"a feed trusts the claimant to store its holder", "listing.go", "[]bool{false, true}", "[]bool{true}", "feed", "lacks the holder"},
+	{"a feed adds no holder", "listing.go", "[]bool{false, true}", "[]bool{false}", "feed", "lacks the holder"},
 	{"a fate is not shared", "claim.go", "c.Shares && len(c.Names) > 1", "false", "retire-late", "shows the name"},
 	{"a shared fate needs a proof", "sealed.go", " && !isShared(n.proof)", "", "seal-all", "cut short for no reason"},
 	{"a seal of the last name ends a claim that has won", "claim.go", "last.Claim == k.win.Claim {", "false {", "upgrade-seal", "retired for no reason"},

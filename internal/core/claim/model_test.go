@@ -20,11 +20,11 @@ import (
 //
 // The package's calls block. So at each step the model runs a node's call again from its start, with the results so far.
 
-// A task is a claim such as "A:xy", whose owner and key are A and whose names are x and y, the question "?x", or the listing "!x".
+// A task is a claim such as "A:xy", whose owner and key are A and whose names are x and y, the question "?x", the listing "!x", or the feed "~x".
 // "A;xy" is the same claim, at a node that does not share its fates.
 type task string
 
-func (t task) isClaim() bool { return t[0] != '?' && t[0] != '!' }
+func (t task) isClaim() bool { return !strings.Contains("?!~", string(t[0])) }
 func (t task) names() string { return strings.TrimLeft(string(t[1:]), ":;") }
 func (t task) claim() Claim {
 	return Claim{Key: string(t[:1]), Owner: string(t[:1]), Names: strings.Split(t.names(), ""), Shares: t[1] == ':', SHA256: sha256.Sum256}
@@ -186,7 +186,7 @@ func (s *scenario) system() *check.System {
 	}
 	return &check.System{Name: s.name, Nodes: []string{"cluster"}, Budgets: budgets, Goals: s.goals, IgnoreCapacity: true, NewNode: func(int) check.Node {
 		w := &world{scenario: s, ids: ids, slots: map[string]string{}, shut: map[string]bool{}, late: map[chain.Op]bool{}, nodes: make([]node, len(s.nodes)),
-			answers: map[task]Answer{}, settled: map[task]bool{}, told: map[string]string{}, hurried: len(s.before) > 0 || strings.HasPrefix(s.name, "upgrade")}
+			answers: map[task]Answer{}, settled: map[task]bool{}, told: map[string]string{}, hurried: len(s.before) > 0 || strings.HasPrefix(s.name, "upgrade") || s.name == "feed"}
 		for _, t := range s.before {
 			if a, err := t.claim().Settle(direct{w, t[0] >= 'D', new(int)}); err == nil {
 				w.judgeClaim(t, a, false)
@@ -364,6 +364,8 @@ func (w *world) run(env *check.Env, i int) {
 		a, err = t.claim().Settle(slots)
 	} else if t[0] == '!' {
 		a, err = listed(slots, t.names())
+	} else if t[0] == '~' {
+		a, err = followed(slots, t.names())
 	} else {
 		a, err = Holder(slots, t.names())
 	}
@@ -394,6 +396,9 @@ func (w *world) run(env *check.Env, i int) {
 		env.Reach(fmt.Sprintf("%c %s", t[0], a.Outcome))
 		require(!n.sealed || a.Outcome != Won || w.lost > 0, "%s has won a name that was sealed before the call", t)
 		w.judgeClaim(t, a, n.excused)
+	} else if t[0] == '~' {
+		w.judgeFeed(env, a)
+		a = Answer{}
 	} else {
 		env.Reach(fmt.Sprintf("%s %s", t, cmp.Or(a.Outcome, "free")))
 		w.judgeHolder(a, n)
@@ -419,6 +424,21 @@ func listed(s Slots, name string) (Answer, error) {
 	}
 	stands, err := recordIn(found[0])
 	return Answer{stands.Outcome, name, stands.Owner}, err
+}
+
+// followed returns the name if a feed has passed its first intent, and any holder that it has added. The intent is overdue at the second try.
+func followed(s Slots, name string) (Answer, error) {
+	found, err := s.Do(chain.Op{Slot: intentSlot(name, 0)})
+	if err != nil || found[0].State != chain.Decided {
+		return Answer{}, err
+	}
+	_, fate := IntentIn(intentSlot(name, 0), found[0].Value)
+	voided, open, err := Follow(s, []Intent{{Name: name, Fate: fate}})
+	if open[fate] {
+		voided, _, err = Follow(s, []Intent{{Name: name, Fate: fate, Overdue: true}})
+	}
+	holder, _ := recordIn(chain.Slot{State: chain.Decided, Value: voided[name].Value})
+	return Answer{Name: name, Owner: holder.Owner}, err
 }
 
 // The promises, which are judged by what the slots really hold, and by all earlier answers.
@@ -517,6 +537,20 @@ func (w *world) judgeClaim(t task, a Answer, excused bool) {
 	}
 	w.answers[t], w.settled[t] = a, w.settled[t] || w.retired == ""
 	w.judgeSlots(chain.Op{})
+}
+
+func (w *world) judgeFeed(env *check.Env, a Answer) {
+	if a.Name == "" {
+		return
+	}
+	slot, _ := splitIntent(w.slots[intentSlot(a.Name, 0)])
+	fate, _ := recordIn(w.peek(slot))
+	require(fate.Outcome != Free, "a feed passes an attempt that may yet win")
+	require(fate.Outcome != Won || a.Owner != "" || w.slots[holderSlot(a.Name)] != "", "a feed lacks the holder of %s", a.Name)
+	if a.Owner != "" {
+		env.Reach("a feed adds a holder")
+		w.tell(a.Name, a.Owner)
+	}
 }
 
 func (w *world) judgeHolder(a Answer, n *node) {
