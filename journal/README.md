@@ -15,6 +15,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [The baseline](baseline.md) | Classic two-phase Paxos, kept to measure against: a p99 of 5 to 8 ms | none recorded |
 | [Fences instead of sealed epochs](fences-instead-of-sealed-epochs.md) | A replica that lost its disk rejoins without pausing its group, for 55 bytes a message | A restarted replica may begin a new incarnation and vote before the others have stored it. **This could give two winners.** |
 | [Two machines under one name](two-machines-under-one-name.md) | Two claims of one count fence each other, so a returning machine cannot hide its spare's votes | A greater claim can do no harm. **This could give two winners.** |
+| [A parked disk that names its sponsors](sponsors.md) | Two named witnesses are enough after a restart, and needed after a reboot | Any two witnesses will do, if the snapshot has to ask them. |
 | [Parking, and lost machines](parking.md) | One bit on the disk and three witnesses: a zone's reboot beside a dead machine stopped 33 groups, and now none | A search that passes has reached the case that it was written for. |
 | [Absent seats](absent-seats.md) | A counter for each seat in the epoch let a group reboot beside a long-dead machine. Withdrawn before any release | Any holder of a seat is a witness of a return. **This gave two winners.** |
 | [Whom a catch-up waits for](whom-a-catch-up-waits-for.md) | A replica is left out only if all the others have lost their links to it, and the core decides that | A seat that has sent no page for a second is gone. **This gave two winners.** |

@@ -12,9 +12,10 @@ import (
 // Planned reboots (replica/parking.go), and machines that an operator calls lost (replica/lost.go).
 
 const (
-	park          = "park"
-	resume        = "resume without a reboot"
-	plannedReboot = "reboot as planned"
+	park           = "park"
+	resume         = "resume without a reboot"
+	plannedReboot  = "reboot as planned"
+	plannedRestart = "restart as planned"
 
 	parks        = "parkings"
 	goalResumed  = "a parked replica voted again on its witnesses"
@@ -26,6 +27,15 @@ func (n *node) offerParking(offer offer) {
 	case n.replica.Parked():
 		offer(resume, "", func(*check.Env) { n.replica.Resume() })
 		offer(plannedReboot, "", func(*check.Env) { n.restart(replica.Unknown) })
+		if n.group.Sponsored {
+			offer(plannedRestart, "", func(*check.Env) { n.restart(replica.Current) })
+		}
+	case n.group.Sponsored:
+		for sponsors := range paxos.Seats(1 << n.group.Replicas) {
+			if sponsors.Len() == 2 && !sponsors.Has(n.replica.Header().Seat) {
+				offer(parkWith(sponsors), parks, func(*check.Env) { n.replica.ParkWith(sponsors) })
+			}
+		}
 	case n.group.Parks+n.group.Parked > 0:
 		offer(park, parks, func(*check.Env) { n.replica.Park() })
 	}
@@ -33,6 +43,10 @@ func (n *node) offerParking(offer offer) {
 	for _, id := range n.group.lostNodes() {
 		offer("be told that "+nodeName(id)+" is lost", "", func(*check.Env) { n.replica.Lose(nodeID(id)) })
 	}
+}
+
+func parkWith(sponsors paxos.Seats) string {
+	return park + ", sponsored by the seats of " + nodeSet(sponsors).String()
 }
 
 // lostNodes returns the first nodes, or the new holder from which the seat moves on.
@@ -54,12 +68,16 @@ func (g *group) parkLastNodes(nodes []*node, do func(id int, step func(*node) ch
 	parked := nodes[g.Replicas-g.Parked : g.Replicas]
 	var reached nodeSet
 	for _, n := range parked {
-		act(n.id, park)
+		parking, returning := park, plannedReboot
+		if last := g.Replicas - 1; g.Sponsored {
+			parking, returning = parkWith(paxos.Seats(0).With(0).With(paxos.Seat(last-once(n.id == last)))), plannedRestart
+		}
+		act(n.id, parking)
 		g.parkings += once(n.replica.Parked())
 		if reached |= 1 << n.id; g.Resumed && n.id == g.Replicas-1 {
 			act(n.id, resume)
 		} else {
-			act(n.id, plannedReboot)
+			act(n.id, returning)
 		}
 		if g.Vouches {
 			act(n.id, vouch)
@@ -105,6 +123,8 @@ func (s *Scenario) validateParking() error {
 		return errors.New("parked is at most the number of replicas, and cannot go with forming or recovery")
 	case s.Parked > 0 && !s.Prompt || s.Resumed && s.Parked == 0:
 		return errors.New("parked needs prompt, and resumed needs parked")
+	case s.Sponsored && (s.Replicas < paxos.MaxSeats || s.Parks+s.Parked == 0 || s.Parked == s.Replicas || s.Progress):
+		return errors.New("sponsored needs five replicas, and parks or up to four parked, and cannot go with progress")
 	case s.Lost >= s.Replicas || s.Lost > 0 && (s.Forming || s.Recovery):
 		return errors.New("lost is less than the number of replicas, and cannot go with forming or recovery")
 	case s.Lost > 0 && s.DiskLosses > 1 && !s.Wipes:

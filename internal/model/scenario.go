@@ -147,8 +147,11 @@ type Scenario struct {
 	// With either, a proof of three saves had not ended in a minute (stamps.md).
 	OnlyStamps bool
 	// Resumed narrows Parked: those nodes vote again before the search begins, and as few others as possible know of that.
-	// With Snapshots, each goes back to its last disk that said it was parked, or with Vouches to its first. See parking.md.
+	// With Snapshots, each goes back to its last disk that said it was parked, or with Vouches or Sponsored to its first. See parking.md.
 	Resumed bool
+	// Sponsored has those that park name two sponsors. Those that are Parked name the first node and the last other one, and
+	// are restarted instead of rebooted.
+	Sponsored bool
 	// Overlap keeps both machines of a node running, and lets its address pass back and forth between them.
 	// See two-machines-under-one-name.md.
 	Overlap bool
@@ -281,6 +284,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "went-back", Flag: &s.WentBack, Help: "with put-back: start after a decision and the return to the snapshots, and let only the first node catch up"},
 		{Name: "only-stamps", Flag: &s.OnlyStamps, Help: "with stamps: nobody proposes or copies, which is cheaper"},
 		{Name: "resumed", Flag: &s.Resumed, Help: "with parked: start with those nodes voting again, so that their snapshots are used a second time"},
+		{Name: "sponsored", Flag: &s.Sponsored, Help: "with parks or parked: a replica names two sponsors as it parks, so that a restart needs no third witness"},
 		{Name: "overlap", Flag: &s.Overlap, Help: "with spares: both machines run at once"},
 		{Name: "spared", Flag: &s.Spared, Help: "with spares: start with the first node voting on its spare machine, which is cheaper"},
 		{Name: "reseated", Flag: &s.Reseated, Help: "with spares: the spare machine holds the seat in a later term"},

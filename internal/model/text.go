@@ -135,6 +135,9 @@ func pageText(p *replica.PullReply) string {
 	if p.Unwitnessed {
 		text += ", parked since its last vote"
 	}
+	if p.Kept {
+		text += ", kept whole"
+	}
 	if p.Unpermitted {
 		text += ", without a permit"
 	}

@@ -159,3 +159,31 @@ func TestANodeThatDrainsItselfParksWhileItsWholeClusterShutsDown(t *testing.T) {
 		w.challenge(control[0], "slot/", 40)
 	})
 }
+
+// To node 2 this looks like the shutdown of a whole cluster that has one dead machine.
+func TestANodeThatDrainsItselfBesideADeadAndADrainedOneVotesAfterARestart(t *testing.T) {
+	onWires(t, 5, 1, func(t *testing.T, w *wired) {
+		w.decide(0, "slot/", 10)
+		w.stop(4)
+		w.stopDrained(false, 3, 2)
+		w.start(2)
+		w.decidesOnceSettled(0)
+		w.challenge(2, "slot/", 10)
+	})
+}
+
+// Until the nodes start again, this is TestNodesThatDrainThemselvesTogetherParkBesideTwoDeadOnes.
+func TestNodesThatDrainThemselvesTogetherBesideTwoDeadOnesVoteAfterTheirRestarts(t *testing.T) {
+	for _, together := range [][]int{{1, 2}, {0, 1, 2}} {
+		onWires(t, 5, 1, func(t *testing.T, w *wired) {
+			w.decide(0, "slot/", 10)
+			w.stop(1, 2, 3, 4)
+			w.start(1, 2)
+			w.decidesOnceSettled(0)
+			w.stopTogether(together...)
+			w.start(together...)
+			w.decidesOnceSettled(0)
+			w.challenge(2, "slot/", 10)
+		})
+	}
+}

@@ -24,11 +24,7 @@ One that has left told of its drain as it went. The abstention of an earlier pro
 **Cost.** A node that started after a drained neighbour had left takes that one for failed. If a second is away too, it pauses where it parked before, and a reboot then counts as unplanned.
 The members that stop after it see its drain, and park. A stop takes up to 0.5 s more beside a frozen neighbour that is in maintenance.
 
-## What remains
+## What remained
 
-If two or three survivors are stopped together beside two failed nodes, they park. After a plain restart they wait for one of the failed two, as in release 0.2.0.
-`TestKnownIssueNodesThatDrainThemselvesTogetherStopAGroup`
-
-They could pause instead, but that only moves the wait. If both then lose their counters, as new pods do, those are two unplanned reboots, and the group waits for both failed nodes. Parked, it needs one:
-`TestNodesThatDrainThemselvesTogetherParkBesideTwoDeadOnes`. The two cases are the same until the nodes start again, so no choice at `SIGTERM` serves both.
-A mark that depends on the counter might, but needs a new rule in the core and its proofs. It was not tried.
+If two or three survivors were stopped together beside two failed nodes, they parked, and after a plain restart waited for one of the failed two.
+To pause would only have moved the wait to those that lose their counters, and the two cases are the same until the nodes start again. [Sponsors](../sponsors.md) have since mended that.

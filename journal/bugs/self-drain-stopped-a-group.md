@@ -21,7 +21,6 @@ A node now tells its neighbours of its drain before it exits, since the map cann
 **Cost.** One case is worse. If the counter is lost, and only one of the two failed nodes returns, after a reboot, the group waits for the fifth or for a `vouch`. A parked replica would have gone on.
 We accept that: such a group has stopped under either rule, and a `vouch` alone now starts it, where `node lost` was needed too. A stop takes up to 0.5 s more beside a frozen neighbour.
 
-## What remains
+## What remained
 
-If one of the two absent nodes was drained, the replica parks, and waits after a plain restart. The node sees just what it would in the shutdown of a cluster with one dead machine.
-`TestKnownIssueANodeThatDrainsItselfBesideADrainedOneStopsAGroup`
+If one of the two absent nodes was drained, the replica parked, and waited after a plain restart. [Sponsors](../sponsors.md) have since mended that.

@@ -131,6 +131,9 @@ type Header struct {
 	Parked bool
 	// Unwitnessed is set from then until the seat votes again, also at a new holder that has inherited the disk.
 	Unwitnessed bool
+	// Sponsors are the two seats that it named as it parked, if any. Kept is then set until a start lacks evidence for the disk.
+	Sponsors paxos.Seats
+	Kept     bool
 	// Founders is the epoch in which the group formed, if this disk took part.
 	Founders Epoch
 	// Succession is about the seats that have changed hands.

@@ -117,6 +117,8 @@ type PullReply struct {
 	Trusted bool
 	// Unwitnessed is that of the source's header.
 	Unwitnessed bool
+	// Kept is set if the source's disk is known to be whole, though it has parked: see parking.go.
+	Kept bool
 	// Unclaimed is the source's boot id, if its disk may have forgotten and the epoch does not show that.
 	Unclaimed uint64
 	// Unmet has the seats that could still disprove the source's disk: see introductions.go.

@@ -28,12 +28,24 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 //
 // Witnesses show only that this disk is whole. Two of them may be rolled back, so the home ballot still takes a catch-up.
 //
+// A replica that may only be restarted, in a group that runs on three votes, can name the other two as its sponsors.
+//
+//  5. Both sponsors must then be among its witnesses. They are enough by themselves if its own disk and theirs are known
+//     to be whole: each is current, or has been kept since it parked, with evidence for it at every start.
+//
+// So the snapshot of such a disk has to ask both of those who flushed the first claim, and at most one of them was rolled
+// back too. They must be whole since any other catch-up in the seat, such as a spare machine's, may have met only one of them.
+// A kept disk may instead take any three witnesses, which have two in common with those of its snapshot.
+//
 // In a group of three the witnesses would have to be both other seats, which is what any reboot needs. There a replica
 // only stops voting, and stores nothing.
 
 // Park stops the replica's vote until Resume or the next Start. It reports whether the replica is parked, which is
 // durable once it is no longer Gated. A replica that is catching up cannot park.
-func (r *Replica) Park() bool {
+func (r *Replica) Park() bool { return r.ParkWith(0) }
+
+// ParkWith is Park under rule 5, if the sponsors are two other seats.
+func (r *Replica) ParkWith(sponsors paxos.Seats) bool {
 	h := &r.header
 	if !r.Voting() {
 		r.resting = r.resting || h.Parked && h.Standing == Unknown && r.holdsSeat()
@@ -41,6 +53,9 @@ func (r *Replica) Park() bool {
 	}
 	if r.Pause(); r.size() == paxos.MaxSeats {
 		h.Parked, h.Unwitnessed, h.Standing = true, true, Unknown
+		if h.Kept = sponsors.Len() == 2 && !sponsors.Has(h.Seat) && sponsors < 1<<paxos.MaxSeats; h.Kept {
+			h.Sponsors = sponsors
+		}
 		r.fresh, r.resuming, r.vouched, r.sources = false, false, r.trusted, [paxos.MaxSeats]source{}
 		r.saveHeader()
 	}
@@ -82,6 +97,7 @@ const (
 	unheard   witness = iota
 	forgetful         // it has never joined, or is behind, and may have forgotten a claim
 	intact
+	whole // and its disk is current, or kept
 )
 
 // hearWitness takes note of a page of the present epoch. It reports whether the replica has claimed, which ends that epoch.
@@ -93,28 +109,54 @@ func (r *Replica) hearWitness(m *Message) (claimed bool) {
 	if m.Page.Joined && m.Page.Standing != Behind {
 		r.sources[m.Seat].witness = intact
 	}
+	if r.header.Sponsors.Has(m.Seat) && m.Page.Joined && (m.Page.Standing == Current || m.Page.Kept) {
+		r.sources[m.Seat].witness = whole
+	}
 	switch {
-	case r.witnesses() < paxos.Majority(r.size()):
+	case !r.hasWitnesses():
 	case r.header.Parked:
 		r.claim()
 		return true
 	default:
-		r.header.Standing, r.header.Unwitnessed, r.resuming = Current, false, false
+		r.header.endParking()
+		r.resuming = false
 		r.saveHeader()
 	}
 	return false
 }
 
-// witnesses counts the other seats that have flushed the present epoch, and would remember an earlier claim.
-func (r *Replica) witnesses() (count int) {
+// hasWitnesses applies rules 3 and 5.
+func (r *Replica) hasWitnesses() bool {
+	witnesses, sponsors := r.witnesses(), r.header.Sponsors
+	if witnesses.Len() >= paxos.Majority(r.size()) {
+		return r.header.kept() || sponsors&^witnesses == 0
+	}
+	for seat := range paxos.Seat(r.size()) {
+		if sponsors.Has(seat) && r.sources[seat].witness != whole {
+			return false
+		}
+	}
+	return r.header.kept()
+}
+
+// kept reports whether the disk is known to be whole, though it has parked.
+func (h *Header) kept() bool { return h.Kept && h.Standing == Unknown }
+
+// endParking makes the disk current, whether or not it was parked.
+func (h *Header) endParking() {
+	h.Standing, h.Unwitnessed, h.Sponsors, h.Kept = Current, false, 0, false
+}
+
+// witnesses returns the other seats that have flushed the present epoch, and would remember an earlier claim.
+func (r *Replica) witnesses() (seats paxos.Seats) {
 	for seat := range paxos.Seat(r.size()) {
 		s := &r.sources[seat]
 		inherited, _ := r.inheritedStanding(seat, s)
-		if s.witness == intact || s.witness != unheard && s.inheriting && inherited != Behind {
-			count++
+		if s.witness >= intact || s.witness != unheard && s.inheriting && inherited != Behind {
+			seats = seats.With(seat)
 		}
 	}
-	return count
+	return seats
 }
 
 // exposesSnapshots reports whether enough seats have the present claim to expose any parked snapshot of this seat: rule 4.

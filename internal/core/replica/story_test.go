@@ -23,7 +23,7 @@ import (
 //	try-end a         a ends its catch-up without a current majority, if the rules allow
 //	catch-up a b c    a copies all that it can while only these reach each other; the messages are not shown
 //	form a b c        begin again, with a group of these
-//	park a | resume a
+//	park a [b c] | resume a   b and c are its sponsors
 //	lose a e          a is told that e is lost for good
 //	backup a          for "restart a restored", which otherwise goes back to just before the group formed
 //	pull a b c        a pulls from b and c; "probe" brings no records
@@ -208,7 +208,7 @@ func (g *group) event(verb string, i int, args []string) {
 	case "vouch":
 		m.Vouch()
 	case "park":
-		m.Park()
+		m.ParkWith(seats(args))
 	case "resume":
 		m.Resume()
 	case "lose":

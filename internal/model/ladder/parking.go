@@ -8,9 +8,10 @@ var parkings = withOneRead([]Scenario{
 })
 
 var parkingsOfFive = withOneRead([]Scenario{
-	{Replicas: 5, Parked: 2, Resumed: true, DiskLosses: 2, Snapshots: true},                // each was the other's witness
-	{Replicas: 5, Parked: 1, Resumed: true, Lost: 1, DiskLosses: 1, Snapshots: true},       // a witness is lost
-	{Replicas: 5, Parked: 2, Resumed: true, DiskLosses: 2, Snapshots: true, Vouches: true}, // both came back by a vouch
+	{Replicas: 5, Parked: 2, Resumed: true, DiskLosses: 2, Snapshots: true},                  // each was the other's witness
+	{Replicas: 5, Parked: 1, Resumed: true, Lost: 1, DiskLosses: 1, Snapshots: true},         // a witness is lost
+	{Replicas: 5, Parked: 2, Resumed: true, DiskLosses: 2, Snapshots: true, Vouches: true},   // both came back by a vouch
+	{Replicas: 5, Parked: 2, Resumed: true, DiskLosses: 2, Snapshots: true, Sponsored: true}, // only one other knows that they came back
 })
 
 var costlyParkings = withOneRead([]Scenario{
@@ -22,7 +23,8 @@ var costlyParkings = withOneRead([]Scenario{
 var troubledParkings = withOneRead([]Scenario{
 	{Replicas: 5, Parks: 1, DiskLosses: 1, Snapshots: true}, // an old disk must not park
 	{Replicas: 5, Parked: 2, Resumed: true, DiskLosses: 2, Snapshots: true, Move: true, Claimed: true},
-	{Replicas: 5, Parked: 2, DiskLosses: 2}, // a witness that loses its disk
+	{Replicas: 5, Parked: 2, DiskLosses: 2},                            // a witness that loses its disk
+	{Replicas: 5, Parks: 2, Sponsored: true, Spares: 1, DiskLosses: 1}, // a sponsor that has forgotten a spare machine
 	{Replicas: 3, Parks: 1, Lost: 1, DiskLosses: 1, Move: true, Redirect: true},
 })
 

@@ -17,7 +17,7 @@ import (
 func TestEveryTwoSettingsMeetOnTheLadder(t *testing.T) {
 	// These narrow a scenario, mean something only beside a certain other setting, or meet the others in a restricted rung.
 	apart := []string{"each", "steps", "back", "claimed", "redirect", "crossing", "vouches", "trusted", "snapshots", "hurried", "any-boot", "one-reader",
-		"later-losses", "parks", "parked", "resumed", "lost", "spares", "copies", "overlap", "spared", "reseated", "unfit", "prompt", "wipes", "restarted", "no-joins", "all-emptied", "recovery", "old-votes", "tables", "seal", "retire",
+		"later-losses", "parks", "parked", "resumed", "sponsored", "lost", "spares", "copies", "overlap", "spared", "reseated", "unfit", "prompt", "wipes", "restarted", "no-joins", "all-emptied", "recovery", "old-votes", "tables", "seal", "retire",
 		"two-spans", "floor", "conflict", "owners", "reticent", "stamps", "put-back", "with-memory", "introductions", "went-back", "only-stamps", "home-away", "passed", "last-home"}
 	met := map[[2]string]bool{}
 	for _, r := range standard(false) {

@@ -30,8 +30,10 @@ func (g *group) obey() {
 	switch n := g.node; {
 	case !n.orders.drained.Load():
 		g.replica.Resume()
-	case n.cfg.Store.SyncCounter || n.cfg.TrustDisk || n.orders.stopsWith.Load() != nil && g.wouldLackAWitness():
+	case n.cfg.Store.SyncCounter || n.cfg.TrustDisk:
 		g.replica.Pause()
+	case n.orders.stopsWith.Load() != nil:
+		g.stopForRestart()
 	default:
 		g.replica.Park()
 	}

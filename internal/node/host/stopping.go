@@ -16,6 +16,8 @@ import (
 // seats. So where two other seats have failed, the replica only pauses.
 //
 // A seat that left with a drain has not failed. The whole cluster may be shutting down, and then every replica must park.
+// Beside a failed seat it names the two that are left as its sponsors, which are enough after a restart (replica/parking.go).
+// It names none while no seat has failed, since it would wait for a sponsor that does not come back from a reboot.
 
 const topicDrains = "drains"
 
@@ -47,24 +49,35 @@ func (n *machine) neighboursInReach() []uint32 {
 	return slices.DeleteFunc(slices.Clone(n.Neighbours()), func(id uint32) bool { return id == n.ID || !n.Up(id) })
 }
 
-// wouldLackAWitness reports whether the group decides only with this replica's vote, and its other seats have failed.
-// The group must be entered.
-func (g *group) wouldLackAWitness() bool {
-	n, epoch, voters, witnesses := g.node, g.replica.Epoch(), 1, 0
+// stopForRestart pauses or parks the replica by that rule. The group must be entered.
+func (g *group) stopForRestart() {
+	n, epoch := g.node, g.replica.Epoch()
+	var voters, witnesses, inReach paxos.Seats // inReach has the witnesses that have not left
 	for seat := range paxos.Seat(epoch.Size()) {
 		switch id, said := epoch[seat].Holder, g.copying.Said(seat); {
 		case id == n.ID || n.replicas.IsLost(id):
 		case n.wasDrained(id):
-			witnesses++
+			if witnesses = witnesses.With(seat); n.Up(id) {
+				inReach = inReach.With(seat)
+			}
 		case n.replicas.Suspects(id) || n.replicas.Abstains(id) && !n.restartedSinceItAbstained(id):
 		case g.copying.MayVote(seat):
-			voters, witnesses = voters+1, witnesses+1
+			voters, witnesses, inReach = voters.With(seat), witnesses.With(seat), inReach.With(seat)
 		case said.Joined && said.Standing != replica.Behind:
-			witnesses++
+			witnesses, inReach = witnesses.With(seat), inReach.With(seat)
 		}
 	}
-	majority := paxos.Majority(epoch.Size())
-	return voters >= majority && witnesses < majority
+	majority, sponsors := paxos.Majority(epoch.Size()), paxos.Seats(0)
+	if voters.Len()+1 >= majority && witnesses.Len() < majority {
+		g.replica.Pause()
+		return
+	}
+	for _, seats := range []paxos.Seats{voters, inReach, witnesses} {
+		if failed := epoch.Size() - 1 - witnesses.Len(); failed > 0 && seats.Len() == 2 && sponsors == 0 {
+			sponsors = seats
+		}
+	}
+	g.replica.ParkWith(sponsors)
 }
 
 // wasDrained reports whether another node is drained or about to be, or told this one so when it stopped.
