@@ -156,7 +156,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 |---|---|---|
 | [Testing the running system with faults](fault-testing.md) | Aimed episodes caught a planted bug in 6 runs of 16, and scattered faults in 3 | The refusals while members change come from admission. |
 | [Simulating whole nodes](simulating-whole-nodes.md) | The shipped nodes run on a seeded scheduler, clock, network and disk, at 0.2 s a seed; 29 of 45 blind bugs were found at first sight | Only the world outside the process has to be simulated. |
-| [Simulating wrong clocks](simulating-wrong-clocks.md) | Half of the seeds skew and jump each wall clock; 3,000 such runs broke no promise, and judging the feed showed one bug | The simulated time had a monotonic reading. |
+| [Simulating wrong clocks](simulating-wrong-clocks.md) | Half of the seeds skew and jump each wall clock; that showed a bug of the feed, and longer overloads | The simulated time had a monotonic reading. |
 | [Auditing the promises](auditing.md) | Reading found the two winners that 204 seeds had not | The bugs will be in the hand-written HTTP. |
 | [A second reading of the speed changes](a-second-reading-of-the-speed-changes.md) | No reused buffer was still in use; a timer and the line for copying were mended | To keep a closed connection for a second is harmless. A node that was short of memory closed all 3,000. |
 | [The full audit on one machine](audit-on-one-machine.md) | No wrong answer in 3.5 million slots, and 39,186 late ones | The scenes cover the ways to a wrong answer. |

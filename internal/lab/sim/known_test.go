@@ -19,8 +19,26 @@ func TestKnownIssueFailingLinksOnSlowDisksCostAnAnswer(t *testing.T) {
 	missesPromiseFour(t, "failing-links-on-slow-disks")
 }
 
-// The product is as shipped, and only the draw of faults is bent. Any change to the code changes which seeds fail.
-func missesPromiseFour(t *testing.T, faults string) {
+func TestKnownIssueAJumpOfAClockProlongsAnOverload(t *testing.T) {
+	const seeds = 16
+	var broken error
+	var prolonged int
+	err := sim.Simulator{Program: buildWith(t, "wrong-clocks-in-an-overload"), OverloadEvery: 1}.Search(t.Context(), 1, seeds, func(run *sim.Run) bool {
+		if slices.ContainsFunc(run.Broken, func(p string) bool { return p != string(history.Subsides) && p != string(history.Progress) }) {
+			t.Error(run.Report)
+		} else if len(run.Broken) > 0 {
+			broken, prolonged = errors.New(run.Report), prolonged+1
+		}
+		return true
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	known.Race(t, broken, known.AtMost("overloads that outlasted their cause", prolonged, seeds/4))
+}
+
+// buildWith leaves the product as shipped, and bends only the draw of faults. Any change to the code changes which seeds fail.
+func buildWith(t *testing.T, faults string) *overlay.Program {
 	draw, err := plant.Load("testdata/draws/" + faults + ".diff")
 	if err != nil {
 		t.Fatal(err)
@@ -31,9 +49,13 @@ func missesPromiseFour(t *testing.T, faults string) {
 	} else if err != nil {
 		t.Fatal(err)
 	}
+	return program
+}
+
+func missesPromiseFour(t *testing.T, faults string) {
 	var broken error
 	var seeds, missed int
-	err = sim.Simulator{Program: program}.Search(t.Context(), 1, 400, func(run *sim.Run) bool {
+	err := sim.Simulator{Program: buildWith(t, faults)}.Search(t.Context(), 1, 400, func(run *sim.Run) bool {
 		if seeds++; slices.Equal(run.Broken, []string{string(history.Progress)}) {
 			broken, missed = errors.New(run.Report), missed+1
 		} else if len(run.Broken) > 0 {

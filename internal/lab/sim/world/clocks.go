@@ -9,10 +9,10 @@ import (
 
 // skewClocks gives the machines wrong wall clocks in half of the seeds. In most of those the clocks also jump, either way,
 // until the run ends. That is no harm in the sense of schedule.go, so it is never mended and excuses nothing.
-// The operator and the callers have the true time.
+// The operator and the callers have the true time. So have the nodes in an overload: see docs/known-issues.md.
 func (w *world) skewClocks() {
 	r := hook.Random("clocks")
-	if r.IntN(2) == 0 || slices.Contains(hook.Ordered.Without, "clocks") {
+	if r.IntN(2) == 0 || hook.Overloads || slices.Contains(hook.Ordered.Without, "clocks") {
 		return
 	}
 	const day = 24 * time.Hour
