@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/chain"
@@ -21,8 +22,24 @@ func (n *Node) ClaimSlots(ctx context.Context, rest func()) claim.Slots {
 	return claimSlots{chainSlots{n, ctx}, deadline, time.Until(deadline), rest, n.usher.Visit(ctx, rest)}
 }
 
-// WithHolders adds [claim.MissingHolders] to a page of a group's decisions, which follows the slot after.
-func (n *Node) WithHolders(ctx context.Context, after string, page []replica.Entry, withoutProofs bool) ([]replica.Entry, error) {
+// WithHolders adds [claim.MissingHolders] to a page of a group's decisions, which follows the slot after, and goes up to next.
+func (n *Node) WithHolders(ctx context.Context, after string, page []replica.Entry, next string, withoutProofs bool) ([]replica.Entry, error) {
+	if name, _ := chain.NameOf(next); next != name+chain.ClaimTag || len(page) > 0 && page[len(page)-1].Slot == next {
+		return n.withHolders(ctx, after, page, withoutProofs)
+	}
+	// The page ends at a holder's slot that has no decision. The next page takes that for given, so this one needs the intent that follows.
+	var beyond Listing
+	for beyond.Next = next; len(beyond.Decisions) == 0 && beyond.Next != ""; {
+		var err error
+		if beyond, err = n.records.List(ctx, Range{Group: n.Map().GroupOf(next), Prefix: next, After: beyond.Next, Limit: 1}); err != nil {
+			return nil, err
+		}
+	}
+	whole, err := n.withHolders(ctx, after, slices.Concat(page, beyond.Decisions), withoutProofs)
+	return slices.DeleteFunc(whole, func(e replica.Entry) bool { return e.Slot > next }), err
+}
+
+func (n *Node) withHolders(ctx context.Context, after string, page []replica.Entry, withoutProofs bool) ([]replica.Entry, error) {
 	slots := make([]string, len(page))
 	for i, e := range page {
 		slots[i] = e.Slot

@@ -17,8 +17,8 @@ func (n *Node) newBooks() *retention.Coordinator {
 			listing, err := n.records.list(ctx, Range{Group: group, Prefix: prefix, After: after}, func(string) bool { return true })
 			return retention.Listing(listing), err
 		},
-		WithHolders: func(ctx context.Context, after string, page []replica.Entry) ([]replica.Entry, error) {
-			return n.WithHolders(ctx, after, page, false)
+		WithHolders: func(ctx context.Context, after string, page []replica.Entry, next string) ([]replica.Entry, error) {
+			return n.WithHolders(ctx, after, page, next, false)
 		},
 		AwaitsUpgrade: n.members.AwaitsUpgrade,
 		Holders:       func(group uint32) []uint32 { return n.records.byNearness(n.records.holders(group)) },

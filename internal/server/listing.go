@@ -68,7 +68,7 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 	groups.Fetch = func(ctx context.Context, group uint32, after string) (node.Listing, error) {
 		found, err := a.node.Records().List(ctx, node.Range{Group: group, Prefix: q.Prefix, After: after, Limit: room.Load()})
 		if err == nil {
-			found.Decisions, err = a.node.WithHolders(ctx, after, found.Decisions, false)
+			found.Decisions, err = a.node.WithHolders(ctx, after, found.Decisions, found.Next, false)
 		}
 		return found, err
 	}

@@ -215,7 +215,7 @@ func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
 		found.Decisions, err = a.node.Records().WithDoubts(r.Context(), found.Decisions)
 	}
 	if err == nil {
-		found.Decisions, err = a.node.WithHolders(r.Context(), query.Get("after"), found.Decisions, prefix != "")
+		found.Decisions, err = a.node.WithHolders(r.Context(), query.Get("after"), found.Decisions, found.Next, prefix != "")
 	}
 	if err != nil {
 		problem.Unavailable.Because("%v", err).ServeHTTP(w, r)

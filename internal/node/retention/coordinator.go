@@ -46,7 +46,7 @@ type Slots struct {
 	// List returns a group's first decisions with a prefix, after a slot, as a majority holds them.
 	List func(ctx context.Context, group uint32, prefix, after string) (Listing, error)
 	// WithHolders adds the holders of claims that a seal has overtaken to such decisions, as a client's listing does.
-	WithHolders func(ctx context.Context, after string, page []replica.Entry) ([]replica.Entry, error)
+	WithHolders func(ctx context.Context, after string, page []replica.Entry, next string) ([]replica.Entry, error)
 	// Holders returns the nodes that may vote in a group, with those that are down last.
 	Holders func(group uint32) []uint32
 	// AwaitsUpgrade reports whether some member is silent, or runs an older release.

@@ -284,7 +284,7 @@ func (k *Coordinator) listedPage(ctx context.Context, q tallyQuestion) (tallyPag
 	for records, size := 0, 0; page.Next != "" && !q.full(records, size); {
 		listing, err := k.slots.List(ctx, q.Group, q.Prefix, page.Next)
 		if err == nil {
-			listing.Decisions, err = k.slots.WithHolders(ctx, page.Next, listing.Decisions)
+			listing.Decisions, err = k.slots.WithHolders(ctx, page.Next, listing.Decisions, listing.Next)
 		}
 		if err != nil {
 			return page, err
