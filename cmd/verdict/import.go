@@ -136,6 +136,7 @@ func (o *importOptions) run(cmd *cobra.Command, paths []string) error {
 		Count: count,
 		Send:  shut.send,
 		Held:  cluster.Held,
+		Bar:   cluster.Bar,
 		Apply: func(ctx context.Context, note admin.Note) error {
 			if shut.note(note); note.Retention != nil {
 				rules.Add(1)
