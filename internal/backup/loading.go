@@ -82,7 +82,7 @@ func (r Restore) newTableLoad(ctx context.Context, report Report, layout *topolo
 		l.done += reached.Decisions
 	}
 	if err == nil && l.unsure && len(l.lacking(l.before)) > 0 && !strings.Contains(layout.Restore.TablesWord(), l.accepted()) {
-		return nil, errUnrepeatable
+		err = l.checkRepeatable(ctx)
 	}
 	return l, err
 }
@@ -156,22 +156,28 @@ func (l *tableLoad) own() []uint32 {
 
 // run loads this copy's share, or a part if it finds damage. Unless it fails, each of its loads has reached a majority.
 func (l *tableLoad) run(ctx context.Context) error {
+	lanes := l.lanesOf(l.own())
+	running, ctx := errgroup.WithContext(ctx)
+	running.SetLimit(l.loads.most)
+	for _, la := range lanes {
+		la.limit = min(max(fillingBytes/min(len(lanes), l.loads.most)/len(la.groups), leastLoadBytes), loadBytes)
+		running.Go(func() error { return la.run(ctx) })
+	}
+	return running.Wait()
+}
+
+// lanesOf returns those that fill some groups.
+func (l *tableLoad) lanesOf(groups []uint32) []lane {
 	count := uint32(new(big.Int).GCD(nil, nil, big.NewInt(int64(l.report.tables[0].Tables.Groups)), big.NewInt(int64(len(l.layout.Groups)))).Uint64())
 	lanes := make([]lane, count)
-	for _, group := range l.own() {
+	for _, group := range groups {
+		lanes[group%count].tableLoad = l
 		lanes[group%count].groups = append(lanes[group%count].groups, group)
 	}
 	for i := range l.report.tables {
 		lanes[uint32(i)%count].tables = append(lanes[uint32(i)%count].tables, &l.report.tables[i])
 	}
-	lanes = slices.DeleteFunc(lanes, func(la lane) bool { return la.groups == nil })
-	running, ctx := errgroup.WithContext(ctx)
-	running.SetLimit(l.loads.most)
-	for _, la := range lanes {
-		la.tableLoad, la.limit = l, min(max(fillingBytes/min(len(lanes), l.loads.most)/len(la.groups), leastLoadBytes), loadBytes)
-		running.Go(func() error { return la.run(ctx) })
-	}
-	return running.Wait()
+	return slices.DeleteFunc(lanes, func(la lane) bool { return la.groups == nil })
 }
 
 // awaitOthers returns once the other shares are loaded.
@@ -292,7 +298,12 @@ func (la lane) send(ctx context.Context, sending *errgroup.Group, t *recipient) 
 	}
 	sending.Go(func() error {
 		defer func() { <-t.turn }()
-		result, err := la.Cluster.Near(la.layout, reached.Group).Load(ctx, load, reached)
+		var result admin.Imported
+		near := la.Cluster.Near(la.layout, reached.Group)
+		err := la.announce(ctx, near, reached, load)
+		if err == nil {
+			result, err = near.Load(ctx, load, reached)
+		}
 		leave(err)
 		if t.marred = t.marred || err != nil || len(result.Conflicts) > 0; err != nil {
 			return err

@@ -392,7 +392,7 @@ func (l *loading) loadTables(ctx context.Context, logs oncelog.LongLogs, kept fu
 	if len(t.lacking(t.before)) > 0 {
 		run := rand.Text()[:8]
 		period := "@" + cmp.Or(l.state.TablesPeriod(), run)
-		if err := l.save(ctx, topology.LoadingTables, t.mark()+t.accepted()+"/"+run+period); err != nil {
+		if err := l.save(ctx, topology.LoadingTables, t.mark()+t.accepted()+t.announced()+"/"+run+period); err != nil {
 			return err
 		} else if err := t.run(ctx); err != nil {
 			return err

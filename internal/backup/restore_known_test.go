@@ -9,9 +9,9 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/known"
 )
 
-func TestKnownIssueAnInterruptedRestoreThatLaterMeetsDamageNeedsANewCluster(t *testing.T) {
+func TestKnownIssueARestoreNeedsANewClusterIfWhatItWasLoadingIsThenDamaged(t *testing.T) {
 	c, f := startTarget(t), newTabled(1, 9).backedUp(t)
-	c.interrupt(f)
+	c.loseAnswerToLoad(f)
 	rewrite(t, f, f, filesOf(t, f, dataSuffix)[0], func(b []byte) []byte { b[len(b)-1]++; return b })
 	_, broken := c.restore(f, true)
 	if broken != nil && !errors.Is(broken, errUnrepeatable) {

@@ -11,6 +11,9 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -593,11 +596,40 @@ func (c *target) interrupt(f Folder) {
 	}
 }
 
+// loseAnswerToLoad has a restore stop as it sends its first load.
+func (c *target) loseAnswerToLoad(f Folder) {
+	ctx, stop := context.WithCancel(c.t.Context())
+	defer stop()
+	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: c.Addresses[0]})
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/restore/tables" && r.ContentLength > 0 {
+			stop()
+			panic(http.ErrAbortHandler)
+		}
+		node.ServeHTTP(w, r)
+	}))
+	defer front.Close()
+	through := &admin.Client{Addresses: []string{front.Listener.Addr().String()}, Cluster: c.Cluster, Timeout: c.Timeout}
+	if _, err := (Restore{Folder: f, Cluster: through, Verified: func(Report) {}, Progress: func(int) {}}).Run(ctx); err == nil || ctx.Err() == nil {
+		c.t.Fatal("the restore has sent no load: ", err)
+	}
+}
+
+func TestDamageIsAcceptedBeyondEveryInterruptedLoad(t *testing.T) {
+	t.Parallel()
+	c, f := startTarget(t), newTabled(1, 9).backedUp(t)
+	c.interrupt(f)
+	rewrite(t, f, f, filesOf(t, f, dataSuffix)[0], func(b []byte) []byte { b[len(b)-1]++; return b })
+	_, err := c.restore(f, true)
+	must(t, err)
+}
+
 func TestDamageIsNotAcceptedWhereItMayHideAnInterruptedLoad(t *testing.T) {
 	t.Parallel()
 	old, c := newTabled(1, 9), startTarget(t)
 	f := old.backedUp(t)
 	c.interrupt(f)
+	c.loseAnswerToLoad(f)
 	data := filesOf(t, f, dataSuffix)[0]
 	rewrite(t, f, f, data, func(b []byte) []byte { b[len(b)-1]++; return b })
 	for range 2 { // a run that stops at the damage has not repeated that load either

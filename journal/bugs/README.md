@@ -465,6 +465,7 @@ Found in release 0.2.0:
 - [An import took doubled text, and half a pipe](import-took-doubled-text-and-dead-pipes.md)
 - [`retire --slot` cut a chain or an election](one-retired-slot-cut-a-chain.md)
 - [A withdrawn claim of `once` won later](withdrawn-claim-won-later.md)
+- [An interrupted restore that later met damage needed a new cluster](interrupted-restore-met-damage.md)
 - [A listing lacked a voided holder at the end of a page](page-ended-at-a-voided-holder.md)
 - [One trim made every backup unrestorable](a-trim-made-backups-unrestorable.md)
 - [An import called a holder that a seal had voided a conflict](import-called-a-voided-holder-a-conflict.md)
