@@ -106,7 +106,7 @@ An interrupted `--accept-damage` of a damaged table needs a new cluster. To go o
 Segments are still restored through Paxos. They are in no order, so as tables they would overlap everything. A backup that has run since the cluster was empty therefore gains nothing, and the manual says to begin a new one regularly.
 The command could do that by itself, with a second set of tables in the same folder. A resumed restore also still reads the segments that it has loaded, for their logs of `once`, though it does not parse them.
 
-## Open: a claim of which a restore has a part
+## A claim of which a restore has a part
 
 The feed and an export read each group by itself. So a claim from after the stated time can come back with some of its names. Its retry completes it, unless a rival has taken one of the others first.
 
@@ -116,4 +116,4 @@ The feed and an export read each group by itself. So a claim from after the stat
 | Drop every claim from after the stated time. | While one group is stopped that time stands still, so hours of whole claims would be free to win again. |
 | Count the names in each win, and drop a claim that lacks some. | A whole claim lacks some too once one of its names is retired, and must keep the others. So it also needs a sure sign that the claim is later than the stated time, which no segment gives. It would also free names that were paid for. |
 
-The last looks possible if each segment records when it was written. It changes the record of claims.
+The last [was built later](bugs/restore-had-a-part-of-a-claim.md), with a sign that needs no time.

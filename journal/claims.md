@@ -69,7 +69,7 @@ Closing would be a new stage before *closed* that refuses only the slots of inte
 
 - **The feed** has only stored slots, so it lacks a holder that a seal has voided. A backup has the intent and the fate, from which the holder follows again.
 - Attempts of 0.4.0 keep their fates under the last name, so the releases, the proofs and their limits remain for those.
-- A restore can bring back [a part of a claim](backup-by-tables.md#open-a-claim-of-which-a-restore-has-a-part).
+- A loss of older data can leave [a part of a claim](bugs/restore-had-a-part-of-a-claim.md#what-remains).
 
 ## The first design
 

@@ -167,7 +167,7 @@ func (o *importOptions) run(cmd *cobra.Command, paths []string) error {
 		cmd.PrintErrf("The import is INCOMPLETE, with %d conflicts so far. Put right what follows, and run it again with the whole file.\n", conflicts)
 		return err
 	}
-	cmd.PrintErrf("Imported %d decisions.\n", proposed-conflicts-retired)
+	cmd.PrintErrf("Imported %d decisions.\n%v", proposed-conflicts-retired, checked.Late)
 	lost := shut.count()
 	if o.undated == admin.RetireUndated {
 		lost = 0
@@ -229,6 +229,12 @@ func (o *importOptions) check(ctx context.Context, cluster *admin.Client, inputs
 		return nil, err
 	} else if layout.FillsGapsAtOpening() {
 		checked.NameLogs = cluster.NameLogs
+	}
+	if delete(checked.Exporters, layout.Cluster.String()); len(checked.Exporters) > 0 {
+		checked.Before = func(ctx context.Context) error { return cluster.NoteImport(ctx, layout) }
+	}
+	if layout.Restore.HasLosses() { // the cluster may hold the rest of such a claim, and lack this part
+		checked.Late = admin.LateClaims{}
 	}
 	return checked, nil
 }

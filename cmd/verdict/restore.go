@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
+	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/backup"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
@@ -90,6 +91,10 @@ func (o *restoreOptions) run(cmd *cobra.Command, dir string) (err error) {
 	o.Differs = func(slot string) {
 		meter.clear()
 		fmt.Fprintln(cmd.OutOrStdout(), slot)
+	}
+	o.LeftOut = func(late admin.LateClaims) {
+		meter.clear()
+		cmd.PrintErr(late)
 	}
 	var state topology.Restore
 	if o.Share.Index == 0 {

@@ -61,8 +61,8 @@ type Line struct {
 	Decision
 	fields line  // as they were given
 	note   *Note // in place of the Decision
-	// prefix is that of the export which holds the note.
-	prefix string
+	// cluster and prefix are those of the export which holds the line.
+	cluster, prefix string
 	// exported is set between a header and its trailer.
 	exported bool
 }
@@ -102,7 +102,7 @@ var errCutShort = errors.New("the export has a header and no trailer, so it was 
 // ReadLines yields the decisions that follow the first skip lines of a file. If that is not whole, it ends with an error.
 func ReadLines(from io.Reader, skip int) iter.Seq2[Line, error] {
 	return func(yield func(Line, error) bool) {
-		for l, err := range readLines(from, skip, func([]byte) {}) {
+		for l, err := range readLines(from, skip, func([]byte) {}, func(string) {}) {
 			if (l.note == nil || err != nil) && !yield(l, err) {
 				return
 			}
@@ -110,8 +110,8 @@ func ReadLines(from io.Reader, skip int) iter.Seq2[Line, error] {
 	}
 }
 
-// readLines also yields every note, skipped or not, and gives the text of each decision that it skips to skipped.
-func readLines(from io.Reader, skip int, skipped func(text []byte)) iter.Seq2[Line, error] {
+// readLines also yields every note, skipped or not, and gives the text of each decision that it skips to skipped, and the cluster of each header to headed.
+func readLines(from io.Reader, skip int, skipped func(text []byte), headed func(cluster string)) iter.Seq2[Line, error] {
 	return func(yield func(Line, error) bool) {
 		raw := bufio.NewReaderSize(from, 64<<10)
 		mark, err := raw.Peek(2)
@@ -128,10 +128,12 @@ func readLines(from io.Reader, skip int, skipped func(text []byte)) iter.Seq2[Li
 		for in.Scan() {
 			l.Number, l.Text = l.Number+1, bytes.TrimSpace(in.Bytes())
 			isDecision, err := frames.next(l.Text)
+			if l.cluster, l.prefix = frames.cluster, frames.prefix; frames.open && frames.lines == 0 {
+				headed(l.cluster)
+			}
 			if l.note, l.exported = nil, frames.open; wide && bytes.Contains(l.Text, []byte("\ufffd")) {
 				err = errHalfCharacter // the decoder has no way to fail, and puts that in place of half a surrogate pair
 			} else if isDecision && isNote(l.Text) {
-				l.prefix = frames.prefix
 				if l.note, err = parseNote(l.Text); err == nil && !yield(l, nil) {
 					return
 				} else if err == nil && l.note.Sealed != nil && !l.exported {
@@ -176,7 +178,8 @@ type framing struct {
 	anyLine bool
 	open    bool   // a header awaits its trailer
 	lines   int    // since the header
-	prefix  string // of the open header
+	prefix  string // of the open header,
+	cluster string // as is this
 	gaps    []string
 }
 
@@ -189,7 +192,7 @@ func (f *framing) next(text []byte) (isDecision bool, err error) {
 	case found.Kind == header && f.open:
 		return false, errCutShort
 	case found.Kind == header:
-		f.open, f.lines, f.prefix = true, 0, found.Prefix
+		f.open, f.lines, f.prefix, f.cluster = true, 0, found.Prefix, found.Cluster
 	case found.Kind == gap:
 		f.gaps = append(f.gaps, found.Group)
 	case found.Kind != trailer && bytes.HasPrefix(text, []byte(`{"verdict_export"`)):
@@ -202,7 +205,7 @@ func (f *framing) next(text []byte) (isDecision bool, err error) {
 	case found.Lines != f.lines:
 		return false, fmt.Errorf("the export had %d decisions, and now has %d: %s", found.Lines, f.lines, salvageAdvice)
 	default:
-		f.open, f.prefix = false, ""
+		f.open, f.prefix, f.cluster = false, "", ""
 	}
 	return false, nil
 }

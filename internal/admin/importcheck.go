@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/verdict-project/verdict/internal/core/claim"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -32,12 +33,19 @@ type Checked struct {
 	Lines, Decisions int
 	// LeftOut counts the conflicts of Load that only follow another in a log of once, and were not proposed.
 	LeftOut int
+	// Late is left out by Load.
+	Late LateClaims
+	// Exporters has the ids of the clusters that the inputs' headers name.
+	Exporters map[string]bool
+	// Before, unless nil, runs before Load changes anything.
+	Before func(context.Context) error
 
 	plan    *importPlan
 	later   followers
 	copy    spool // each other decision after its position, which is the number that its line would have if the inputs were joined
 	copied  io.ReaderAt
 	trimmed *seal.Markers // by the plan
+	sources []source
 }
 
 // Check reads the inputs to their ends, and fails if there is any reason, known beforehand, to refuse a part of them.
@@ -51,9 +59,10 @@ func (im Importer) Check(ctx context.Context, inputs ...Input) (_ *Checked, err 
 		}
 	}()
 	var starts []int
+	var parts claim.Parts
 	for _, in := range inputs {
 		starts = append(starts, c.Lines)
-		if err := c.read(ctx, in, &slots); err != nil {
+		if err := c.read(ctx, in, &slots, &parts); err != nil {
 			return nil, fmt.Errorf("%s: %w", in.Name, err)
 		}
 	}
@@ -78,7 +87,10 @@ func (im Importer) Check(ctx context.Context, inputs ...Input) (_ *Checked, err 
 		return nil, err
 	} else if err := c.cutTrims(); err != nil {
 		return nil, err
+	} else if err := c.findLateClaims(&parts); err != nil {
+		return nil, err
 	}
+	c.Exporters = c.plan.exporters
 	closing, err := c.plan.closing()
 	if err == nil && im.CheckNote != nil {
 		err = forEachNote(ctx, slices.Concat(closing, c.plan.retirements, c.plan.trims), im.CheckNote)
@@ -86,7 +98,7 @@ func (im Importer) Check(ctx context.Context, inputs ...Input) (_ *Checked, err 
 	return c, err
 }
 
-func (c *Checked) read(ctx context.Context, from Input, slots *rivals) error {
+func (c *Checked) read(ctx context.Context, from Input, slots *rivals, parts *claim.Parts) error {
 	var signs dump
 	unframed := 0 // the first such line
 	start := c.Lines
@@ -104,6 +116,8 @@ func (c *Checked) read(ctx context.Context, from Input, slots *rivals) error {
 			}
 		}
 		c.Lines, c.Decisions = start+l.Number, c.Decisions+1
+		c.noteSource(l)
+		parts.Count(l.Slot, l.Value)
 		text := l.toSend()
 		taken, err := c.later.add(c.Lines, l.Decision, text)
 		if !taken {
@@ -122,6 +136,11 @@ func (c *Checked) read(ctx context.Context, from Input, slots *rivals) error {
 
 // Load makes the changes. It returns how many lines are done with.
 func (c *Checked) Load(ctx context.Context) (done int, _ error) {
+	if c.Before != nil {
+		if err := c.Before(ctx); err != nil {
+			return 0, err
+		}
+	}
 	im, retired := c.Importer, 0
 	im.Progress = func(line, decisions int, result Imported) {
 		for _, slot := range result.Conflicts {
@@ -135,7 +154,7 @@ func (c *Checked) Load(ctx context.Context) (done int, _ error) {
 		for l, err := range c.decisions {
 			if err == nil && c.trimmed.Len() > 0 && c.trimmed.Stage(l.batchSlot()) == seal.Retired {
 				retired++
-			} else if !yield(l, err) {
+			} else if !c.isLate(l) && !yield(l, err) {
 				return
 			}
 		}

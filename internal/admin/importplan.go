@@ -26,17 +26,18 @@ type importPlan struct {
 	retired, skipped, loose []stream.Span
 	kept                    undated
 	logs                    oncelog.LongLogs
+	exporters               map[string]bool
 }
 
 func (im Importer) newPlan() *importPlan {
-	return &importPlan{wider: im.Wider, undated: im.Undated, omit: im.Omit, kept: undated{}, logs: oncelog.LongLogs{}}
+	return &importPlan{wider: im.Wider, undated: im.Undated, omit: im.Omit, kept: undated{}, logs: oncelog.LongLogs{}, exporters: map[string]bool{}}
 }
 
 // decisions yields those to propose that follow the first skip lines, and takes all else into the plan.
 func (p *importPlan) decisions(from io.Reader, skip int) iter.Seq2[Line, error] {
 	noteSkipped := func(text []byte) { noteSkippedLog(p.logs, text) }
 	return func(yield func(Line, error) bool) {
-		for l, err := range readLines(from, skip, noteSkipped) {
+		for l, err := range readLines(from, skip, noteSkipped, func(cluster string) { p.exporters[cluster] = true }) {
 			if err == nil && l.note != nil {
 				err = p.addNote(l)
 			}

@@ -29,6 +29,14 @@ func (c *Client) SetRestore(ctx context.Context, r topology.Restore) (topology.R
 	return decode[topology.Restore](c.order(ctx, cmdtoken.New(c.Timeout), "/v1/restore", request))
 }
 
+// NoteImport has the first term of each election jump from now on, as after a restore. The nodes of release 0.4.0 cannot note that.
+func (c *Client) NoteImport(ctx context.Context, layout *topology.Map) (err error) {
+	if layout.Restore == (topology.Restore{}) && layout.Level >= topology.RecordsLevel {
+		_, err = c.SetRestore(ctx, topology.AskImported)
+	}
+	return err
+}
+
 // ReadRestore reads the request of [Client.SetRestore].
 func ReadRestore(request *http.Request) (r topology.Restore, _ error) {
 	err := strict.UnmarshalRead(io.LimitReader(request.Body, maxRestoreBytes), &r, strict.RejectUnknownMembers(true))
@@ -43,7 +51,7 @@ func SetRestore(ctx context.Context, n *node.Node, gaps *Gaps, asked topology.Re
 	for maps := n.Maps(); ; {
 		layout, err := maps.LatestMap(ctx)
 		next := layout.Restore.Then(asked)
-		if err == nil && asked.Stage == topology.RestoreOpened {
+		if err == nil && asked.Stage == topology.RestoreOpened && asked != topology.AskImported {
 			err = gaps.beforeOpening(ctx, layout.Restore) // for each version of the map: see NameLogs
 		}
 		if err != nil {
@@ -58,7 +66,7 @@ func SetRestore(ctx context.Context, n *node.Node, gaps *Gaps, asked topology.Re
 			return next, err
 		}
 		if layout.Restore != next {
-			if err := layout.Restore.CheckNext(next); err != nil {
+			if err := layout.Restore.CheckNext(next); err != nil && asked != topology.AskImported {
 				return next, retention.Mistaken(err)
 			} else if layout.Restore.TakesTables() && !next.TakesTables() {
 				if err := n.Retention().CheckNoRetirement(ctx); err != nil {

@@ -182,6 +182,7 @@ type Report struct {
 	mixed     bool    // some segments are of another backup
 	rules     []admin.Retention
 	trims     admin.Trims // once a restore has looked for their batches
+	late      admin.LateClaims
 	conflicts []admin.Conflict
 	winners   map[string]admin.Decision // one decision of each owner, and a doubted one if there is any
 }
@@ -210,7 +211,10 @@ func (f Folder) verify(ctx context.Context, wholeTables bool, checked func(*segm
 				return err
 			}
 		}
-		return f.parse(ctx, s, note)
+		return f.parse(ctx, s, func(d admin.Decision) error {
+			s.hasClaims = s.hasClaims || isOfClaim(d.Slot)
+			return note(d)
+		})
 	})
 	for _, t := range report.tables {
 		for owner, w := range t.summary.Winners {

@@ -49,6 +49,8 @@ type Restore struct {
 	Progress func(done int)
 	// Differs is told of each slot that the cluster has decided otherwise than the backup, or has sealed without a decision.
 	Differs func(slot string)
+	// LeftOut, unless nil, is told of the claims that the backup has only a part of.
+	LeftOut func(admin.LateClaims)
 	// Waiting is told which other share the run waits for.
 	Waiting func(why string)
 }
@@ -118,6 +120,9 @@ func (r Restore) run(ctx context.Context) (state topology.Restore, _ error) {
 	if err != nil {
 		return state, err
 	}
+	if report.late, err = r.findLateClaims(ctx, report); err != nil {
+		return state, err
+	}
 	if last := report.sound[len(report.sound)-1]; report.Damage == nil {
 		state.Loaded = withWord(state.Loaded, checkedWord, fmt.Sprint(r.checkedWord(&last), last.last))
 	}
@@ -130,6 +135,9 @@ func (r Restore) run(ctx context.Context) (state topology.Restore, _ error) {
 			_ = l.save(ctx, checkedWord, "") // without it, the next run ends in the same way, unless it has --accept-damage
 		}
 		return state, err
+	}
+	if len(report.late.Parts) > 0 && r.LeftOut != nil {
+		r.LeftOut(report.late)
 	}
 	l.state.Stage, l.state.Complete = topology.RestoreWhole, Stamp(report.Complete)
 	return r.Cluster.SetRestore(ctx, l.state)
@@ -215,7 +223,7 @@ func (r Restore) omitted(report Report) func(slot string) bool {
 	all := report.restored()
 	retired, doubts := all.retiredNames(), all.doubts()
 	return func(slot string) bool {
-		return retired(slot) || slices.Contains(report.Conflicts, slot) || r.Undated == admin.RetireUndated && doubts != nil && doubts(slot) != nil
+		return retired(slot) || report.late.Omits(slot) || slices.Contains(report.Conflicts, slot) || r.Undated == admin.RetireUndated && doubts != nil && doubts(slot) != nil
 	}
 }
 
@@ -486,7 +494,7 @@ func (l *loading) write(ctx context.Context, to io.Writer, head []any, tail any)
 // segment that is under way. Each stands for all that comes before it, since every segment names the one that it follows.
 func (l *loading) advance(done int) {
 	within := ""
-	for ; l.segments < l.report.unbroken; l.segments++ {
+	for settled := l.report.settled(); l.segments < settled; l.segments++ {
 		s := &l.report.sound[l.segments]
 		if l.decisions+s.Decisions > done {
 			within = fmt.Sprint(s.within(), done-l.decisions)

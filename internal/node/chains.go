@@ -28,14 +28,16 @@ var errLate = errors.New("a group has not answered in time")
 // chainKey is the key of every proposal for a chain's slot. Only their values count.
 const chainKey = "chain"
 
-func (s chainSlots) Do(ops ...chain.Op) (_ []chain.Slot, err error) {
+func (s chainSlots) Do(ops ...chain.Op) ([]chain.Slot, error) { return s.doWith(chainKey, ops) }
+
+func (s chainSlots) doWith(key string, ops []chain.Op) (_ []chain.Slot, err error) {
 	if len(ops) == 0 {
 		return nil, nil
 	}
 	reqs, found := make([]Request, len(ops)), make([]chain.Slot, len(ops))
 	for i, op := range ops {
 		if reqs[i].Slot = op.Slot; op.Value != "" {
-			reqs[i].Propose, reqs[i].Proposal = true, paxos.Proposal{Key: chainKey, Value: op.Value}
+			reqs[i].Propose, reqs[i].Proposal = true, paxos.Proposal{Key: key, Value: op.Value}
 		}
 	}
 	result := s.start(reqs)

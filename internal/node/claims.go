@@ -76,6 +76,13 @@ type claimSlots struct {
 	*usher.Visit
 }
 
+// ClaimKey is the key with which a cluster proposes for the slots of claims. It tells those from the ones that it has inherited.
+func ClaimKey(cluster string) string { return "c-" + cluster[:min(len(cluster), 8)] }
+
+func (s claimSlots) Do(ops ...chain.Op) ([]chain.Slot, error) {
+	return s.doWith(ClaimKey(s.Map().Cluster.String()), ops)
+}
+
 var errRivalUnderWay = errors.New("a rival's claim is under way")
 
 // Await gives a rival half of the call's time, which is usually 1 s, and leaves an eighth for going on. If a rival cannot have even

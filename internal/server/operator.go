@@ -22,6 +22,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/chain"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/chain"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/cmdtoken"
 	"github.com/verdict-project/verdict/internal/node/host"
@@ -362,6 +363,9 @@ func (a *api) restore(ctx context.Context, d admin.Decision) (outcome node.Outco
 			}
 			return node.Sealed, nil
 		default:
+			if result.Outcome == node.Lost && result.Value == d.Value && chain.IsSlot(d.Slot) { // only the values of these count
+				return node.Won, nil
+			}
 			return result.Outcome, nil
 		}
 	}

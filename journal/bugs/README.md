@@ -470,6 +470,8 @@ Found in release 0.2.0:
 - [One trim made every backup unrestorable](a-trim-made-backups-unrestorable.md)
 - [An import called a holder that a seal had voided a conflict](import-called-a-voided-holder-a-conflict.md)
 - [The marker of one batch killed an imported chain](one-batchs-marker-killed-a-chain.md)
+- [An election repeated its terms after an import](import-repeated-terms.md)
+- [A restore or an import brought back a part of a claim](restore-had-a-part-of-a-claim.md)
 - [A loser whose rival an import lacked got 410, and later another answer](loser-without-its-rival.md)
 - [A withdrawn claim that was in flight bound its request, or deposed an owner](withdrawn-claim-left-traces.md)
 - [Doubled text passed for an export of 0.1.0](doubled-text-passed-for-an-old-export.md)

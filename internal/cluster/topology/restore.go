@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -50,6 +51,10 @@ type Restore struct {
 	Recovery RecoveryStage `json:"recovery,omitempty"`
 }
 
+// Imported is the state of any other cluster, once it has begun to import an export. The exported cluster may have given terms that
+// this one knows nothing of. AskImported is the request for that, which changes no other state.
+var Imported, AskImported = Restore{Stage: RestoreOpened}, Restore{Stage: RestoreOpened, Loaded: "export"}
+
 // Closed reports whether clients must be refused.
 func (r *Restore) Closed() bool { return r.Stage != "" && r.Stage != RestoreOpened }
 
@@ -79,12 +84,17 @@ func (r *Restore) TakesTables() bool {
 	return r.Stage == RestoreLoading && strings.HasPrefix(r.Loaded, LoadingTables)
 }
 
+// HasLosses reports whether the cluster may lack any decisions of its source, and not only the latest.
+func (r *Restore) HasLosses() bool { return r.Recovery != "" || r.Source != "" && r.Complete == "" }
+
 // NeedsName reports whether callers that do not name the cluster must be refused.
 func (r *Restore) NeedsName() bool { return r.Recovery != "" && r.Recovery != RecoveryOpened }
 
 // Then returns the state that a request asks for. To open a cluster, that gives only the stage.
 func (r Restore) Then(asked Restore) Restore {
-	if asked.Stage != RestoreOpened {
+	if asked == AskImported {
+		return cmp.Or(r, Imported)
+	} else if asked.Stage != RestoreOpened {
 		asked.Recovery = r.Recovery
 		return asked
 	}
@@ -115,6 +125,9 @@ func (r Restore) String() string {
 	if r.NeedsName() && !r.Closed() {
 		return "Recovered, and CLOSED to callers that do not name this cluster until 'verdict open'."
 	}
+	if r.Stage == RestoreOpened && r.Source == "" {
+		return "Has imported an export of another cluster."
+	}
 	switch r.Stage {
 	case RestoreAwaited:
 		return "CLOSED to clients: the cluster waits for 'verdict restore'."
@@ -132,7 +145,7 @@ func (r Restore) String() string {
 func (r Restore) CheckNext(next Restore) error {
 	switch {
 	case r.NeedsName() && !r.Closed() && next.Recovery == RecoveryOpened:
-	case r.Stage == "":
+	case r.Stage == "" || r == Imported:
 		return errors.New("this cluster has been open to clients from the start: make a new one for the restore, with 'verdict init --for-restore'")
 	case r.Stage == RestoreOpened:
 		return errors.New("this cluster has been restored and opened already")
