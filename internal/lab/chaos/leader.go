@@ -13,6 +13,8 @@ import (
 
 // LeaderRecord has any number of callers compete in one election, and judges each win by all the earlier ones. They share a clock.
 type LeaderRecord struct {
+	// Closings covers the election if it has any order.
+	Closings
 	origin time.Time
 
 	mu       sync.Mutex
@@ -52,11 +54,15 @@ func (r *LeaderRecord) Call(ctx context.Context, election client.Election, lease
 // Campaign campaigns as a new holder.
 func (r *LeaderRecord) Campaign(ctx context.Context, election client.Election, lease time.Duration) (*client.Term, error) {
 	floor, me := r.begin()
+	closed := r.haveClosed("")
 	term, err := election.Campaign(ctx, me, lease)
 	if err != nil {
 		r.told(client.Leader{}, 0, nil, err)
 		return nil, err
 	}
+	r.mu.Lock()
+	r.judge(history.Final, !closed, "term %d is of a campaign that began after the election was closed", term.Number)
+	r.mu.Unlock()
 	r.told(client.Leader{Term: term.Number, Holder: me}, floor+1, term, nil)
 	return term, nil
 }
@@ -72,7 +78,8 @@ func (r *LeaderRecord) told(l client.Leader, floor uint64, won *client.Term, err
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if err != nil {
-		r.judge(history.WellFormed, errors.Is(err, client.ErrUnavailable), "a call fails: %v", err)
+		closed := errors.Is(err, client.ErrSealed) && r.mayBeSealed("") || errors.Is(err, client.ErrRetired) && r.mayBeRetired("")
+		r.judge(history.WellFormed, errors.Is(err, client.ErrUnavailable) || closed, "a call fails: %v", err)
 		return
 	}
 	holder, known := r.holders[l.Term]

@@ -17,6 +17,7 @@ import (
 
 // OnceRecord makes calls of once from any number of callers, and judges each run and each answer by all the earlier ones.
 type OnceRecord struct {
+	Closings
 	origin time.Time
 	// pace is about how long an action takes.
 	pace time.Duration
@@ -32,6 +33,8 @@ type onceName struct {
 	runs  map[int]onceRun // by fencing number
 	told  string
 	final int // the fencing number that came with that
+	// harmless is set once a caller was told that the name is sealed, and that no run has taken effect.
+	harmless bool
 }
 
 type onceRun struct{ takeOver, released bool }
@@ -54,6 +57,16 @@ func (r *OnceRecord) Names() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return len(r.names)
+}
+
+// Latest returns the prefix of the slots of the latest name, or "".
+func (r *OnceRecord) Latest() string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.names) == 0 {
+		return ""
+	}
+	return r.names[len(r.names)-1].name + "/"
 }
 
 // Call makes one call at random, mostly for a name that others are calling for.
@@ -87,10 +100,12 @@ func (r *OnceRecord) call(ctx context.Context, c *client.Client, n *onceName, ru
 	if run.takeOver {
 		lease = client.TakeOverAfter
 	}
+	closed := r.haveClosed(n.name + "/")
 	result, err := c.Once(ctx, n.name, nil, func(_ context.Context, fence int) ([]byte, error) {
 		r.mu.Lock()
 		_, given := n.runs[fence]
 		r.judge(history.OneWinner, !given, n, "two runs have the fencing number %d", fence)
+		r.judge(history.Final, !closed, n, "run %d is of a call that began after the name was closed", fence)
 		n.runs[fence] = run
 		r.judgeRuns(n)
 		r.mu.Unlock()
@@ -103,6 +118,8 @@ func (r *OnceRecord) call(ctx context.Context, c *client.Client, n *onceName, ru
 	told := string(result.Value)
 	if failed, ok := errors.AsType[*client.FailedError](err); ok {
 		told, result.Fence = failed.Message, failed.Fence
+	} else if r.isClosed(n, err) {
+		return true
 	} else if err != nil {
 		expected := errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrAbandoned) || errors.As(err, new(*client.InProgressError)) ||
 			errors.As(err, new(*client.ReleasedError)) || errors.As(err, new(*client.NotRecordedError))
@@ -112,8 +129,26 @@ func (r *OnceRecord) call(ctx context.Context, c *client.Client, n *onceName, ru
 	_, ran := n.runs[result.Fence]
 	r.judge(history.WellFormed, ran && (err != nil || told == fmt.Sprint("run ", result.Fence)), n, "run %d is said to have given %q", result.Fence, told)
 	r.judge(history.OneDecision, cmp.Or(n.told, told) == told && cmp.Or(n.final, result.Fence) == result.Fence, n, "callers are told %q and %q", n.told, told)
+	r.judge(history.Final, !n.harmless, n, "callers are told both that it is sealed, and %q", told)
 	n.told, n.final = told, result.Fence
 	r.judgeRuns(n)
+	return true
+}
+
+// isClosed judges an error that tells of a seal or a retirement, and reports whether it is one. The lock is held.
+func (r *OnceRecord) isClosed(n *onceName, err error) bool {
+	switch prefix := n.name + "/"; {
+	case errors.As(err, new(*client.NotRecordedError)), errors.As(err, new(*client.ReleasedError)):
+		return false
+	case errors.Is(err, client.ErrRetired):
+		r.judge(history.Final, r.mayBeRetired(prefix), n, "it is called retired, and is not")
+	case errors.As(err, new(*client.UnfinishedError)), errors.Is(err, client.ErrSealed):
+		r.judge(history.Final, r.mayBeSealed(prefix) && n.told == "", n, "it is not sealed, or has the result %q, and a call is told: %v", n.told, err)
+		n.harmless = n.harmless || errors.Is(err, client.ErrSealed)
+		r.judgeRuns(n)
+	default:
+		return false
+	}
 	return true
 }
 
@@ -122,6 +157,7 @@ func (r *OnceRecord) judgeRuns(n *onceName) {
 	for _, fence := range slices.Sorted(maps.Keys(n.runs)) {
 		r.judge(history.OneWinner, doubted == 0 || n.runs[fence].takeOver, n, "run %d repeats run %d, and is no takeover", fence, doubted)
 		r.judge(history.OneWinner, n.final == 0 || fence <= n.final, n, "run %d follows the end of run %d", fence, n.final)
+		r.judge(history.Final, !n.harmless || n.runs[fence].released, n, "it is called sealed, and run %d may have taken effect", fence)
 		if doubted = fence; n.runs[fence].released {
 			doubted = 0
 		}

@@ -138,6 +138,7 @@ func (a action) restoreBackup(folder backup.Folder) {
 	if a.judge(history.Recovers, opened, "", "the restored cluster does not open: %v", err) {
 		a.result.Faults["backup-restored"]++
 		a.checkKept(pick(a.r, a.members()...), true)
+		a.checkRestoredClaims()
 	}
 }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -32,32 +33,52 @@ func (a action) closeSome() {
 		m.Span = pick(a.r, m.Span, m.Span, seal.Before(prefix, prefix+"/4"), seal.Slot(pick(a.r, a.slots...).name))
 	}
 	a.say(a.nodes[:1], "close", m)
-	order, began, dies := retention.Order{Span: stream.Span{Span: m.Span}, Retire: m.Stage == seal.Retired}, time.Now(), a.r.IntN(2) == 0
-	confirmed := a.record.History().Close(history.Closing{Retires: order.Retire, From: func(slot string) (time.Time, bool) { return began, m.Span.Contains(slot) }})
-	a.books.ordered = a.books.ordered.With(m)
-	a.books.underWay++
+	began, dies := time.Now(), a.r.IntN(2) == 0
+	confirmed := a.record.History().Close(history.Closing{Retires: m.Stage == seal.Retired, From: func(slot string) (time.Time, bool) { return began, m.Span.Contains(slot) }})
 	a.call(func() { a.ask(a.anyone(), s, s.first) })
 	a.crowd(6, 16*(a.setup.Latency+a.setup.Sync), a.visit)
-	a.kernel(func() {
+	a.carry(m, dies, func(receipt retention.Receipt) {
+		if confirmed(); !receipt.Retire {
+			a.books.seals = append(a.books.seals, receipt)
+		}
+	})
+}
+
+// carry begins an order, and repeats it until it has a receipt.
+func (w *world) carry(m seal.Marker, dies bool, ended func(retention.Receipt)) {
+	order := retention.Order{Span: stream.Span{Span: m.Span}, Retire: m.Stage == seal.Retired}
+	w.books.ordered = w.books.ordered.With(m)
+	w.books.underWay++
+	w.kernel(func() {
 		ctx, die := context.WithCancel(context.Background())
 		defer die()
 		var pause time.Duration
-		receipt := a.receiptOf(order)
-		for ; receipt == nil; receipt = a.receiptOf(order) {
+		receipt := w.receiptOf(order)
+		for ; receipt == nil; receipt = w.receiptOf(order) {
 			time.Sleep(pause)
 			pause = 300 * time.Millisecond
-			_, _ = a.admin().Carry(ctx, order, func(retention.Progress) { // the receipt shows how it ended
+			_, _ = w.admin().Carry(ctx, order, func(retention.Progress) { // the receipt shows how it ended
 				if dies {
 					die()
 				}
 			})
 		}
-		confirmed()
-		a.books.confirmed = a.books.confirmed.With(m)
-		if a.books.underWay--; !order.Retire {
-			a.books.seals = append(a.books.seals, *receipt)
-		}
+		ended(*receipt)
+		w.books.confirmed = w.books.confirmed.With(m)
+		w.books.underWay--
 	})
+}
+
+// closeBeside seals or retires a prefix that callers of once, of claims or of an election are at work on, unless that has been ordered.
+func (w *world) closeBeside(r *rand.Rand, prefix string, ordered func(retires bool) (confirmed func())) {
+	m := seal.Marker{Span: seal.Prefix(prefix), Stage: pick(r, seal.Sealed, seal.Sealed, seal.Retired)}
+	if prefix == "" || w.mending || w.books.ordered.StageOf(m.Span) >= m.Stage {
+		return
+	}
+	w.log.Warn("STEP close", "marker", m)
+	w.result.Faults["close-beside-recipes"]++
+	confirmed := ordered(m.Stage == seal.Retired)
+	w.carry(m, r.IntN(4) == 0, func(retention.Receipt) { confirmed() })
 }
 
 // checkTallies requires that each seal has counted just the decisions that were read back.

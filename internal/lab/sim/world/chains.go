@@ -12,11 +12,11 @@ import (
 	"github.com/verdict-project/verdict/internal/sleep"
 )
 
-// chainName is under no prefix that the operator closes.
-const chainName = "numbers"
+const chainName, electionName = "numbers", "leader"
 
 // useChain has some callers append to a chain, read it and trim it until ctx ends, and others call once or compete to lead, each call through any one node.
-// It does so in one seed of four, but not beside a consumer of the feed, whose record knows only plain slots. The result is for when every caller has ended.
+// It does so in one seed of four, but not beside a consumer of the feed, whose record knows only plain slots. In half of those, names of once and the election
+// are sealed or retired meanwhile. The result is for when every caller has ended.
 func (w *world) useChain(ctx context.Context) (judge func()) {
 	r := hook.Random("chain")
 	if r.IntN(3) > 0 || w.result.Faults["watch"] > 0 {
@@ -25,7 +25,13 @@ func (w *world) useChain(ctx context.Context) (judge func()) {
 	w.result.Faults["chain"]++
 	record, runs := chaos.NewChainRecord(), chaos.NewOnceRecord(10*(w.setup.Latency+w.setup.Sync))
 	terms := chaos.NewLeaderRecord()
+	closes := r.IntN(2) == 0
 	call := func() {
+		if kind, prefix := r.IntN(50), runs.Latest(); closes && kind < 3 {
+			w.closeBeside(r, prefix, func(retires bool) func() { return runs.Order(prefix, retires) })
+		} else if closes && kind == 3 {
+			w.closeBeside(r, electionName, func(retires bool) func() { return terms.Order("", retires) })
+		}
 		w.through(pick(r, 20*(w.setup.Latency+w.setup.Sync), 3*time.Second, 3*time.Second), []*machine{pick(r, w.members()...)}, func(ctx context.Context, c *client.Client) {
 			if kind := r.IntN(60); kind == 0 {
 				record.Trim(ctx, c.Chain(chainName))
@@ -34,7 +40,7 @@ func (w *world) useChain(ctx context.Context) (judge func()) {
 			} else if kind < 50 {
 				runs.Call(ctx, c, r)
 			} else {
-				terms.Call(ctx, c.Election(chainName), pick(r, 0, time.Second, time.Second, 2*time.Second), kind%2 == 0)
+				terms.Call(ctx, c.Election(electionName), pick(r, 0, time.Second, time.Second, 2*time.Second), kind%2 == 0)
 			}
 		})
 	}
@@ -57,7 +63,7 @@ func (w *world) through(patience time.Duration, machines []*machine, do func(con
 	for _, m := range machines {
 		addresses = append(addresses, m.address())
 	}
-	c, err := client.New(addresses, client.WithCluster(w.founding.Cluster.String()))
+	c, err := client.New(addresses, client.WithCluster(w.layout.Cluster.String()))
 	check(err)
 	defer c.Close()
 	limited, cancel := context.WithTimeout(context.Background(), patience)

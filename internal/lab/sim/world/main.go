@@ -142,17 +142,18 @@ type world struct {
 	slotNamed      map[string]*slot
 	slots          []*slot
 	books          closings
-	busy           int           // callers that have not ended
-	skippedAHolder bool          // in this round, a seat has moved on from a new holder that had not voted
-	reseated       bool          // a change of members has been asked for
-	rehomed        bool          // or one of home rules
-	rehoming       int           // changes of home rules that have not ended
-	changes        []*change     // of members, until all of them have ended
-	claimed        chan *machine // gets a new holder that has just flushed its claim, if a step waits for that
-	finale         func()        // the step that ends the run, or nil: see last
-	overload       overload      // if hook.Overloads
-	mending        bool          // all faults have stopped
-	roundOver      bool          // its last step allows no other
+	claims         *chaos.ClaimRecord // or nil
+	busy           int                // callers that have not ended
+	skippedAHolder bool               // in this round, a seat has moved on from a new holder that had not voted
+	reseated       bool               // a change of members has been asked for
+	rehomed        bool               // or one of home rules
+	rehoming       int                // changes of home rules that have not ended
+	changes        []*change          // of members, until all of them have ended
+	claimed        chan *machine      // gets a new holder that has just flushed its claim, if a step waits for that
+	finale         func()             // the step that ends the run, or nil: see last
+	overload       overload           // if hook.Overloads
+	mending        bool               // all faults have stopped
+	roundOver      bool               // its last step allows no other
 	lastHit        []*machine
 	everyHit       []*machine // in this round
 
@@ -270,6 +271,7 @@ func (w *world) run() {
 	time.Sleep(history.Settling + history.Patience) // so that promise 4 falls due
 	stop()
 	w.readBack()
+	w.judge(history.Recovers, w.await(100*time.Millisecond, func() bool { return w.books.underWay == 0 }) || hook.Starved, "", "a seal or a retirement has not ended")
 	w.checkTallies()
 	judgeFeed()
 	judgeChain()
