@@ -62,13 +62,13 @@ Such a holder follows from the last intent and its fate, and that is final once 
 A replica that counts a page says if some name there has an intent and no holder, and only such a page is listed. So a seal of plain slots costs what it did. The free names of losers that got as far as an intent make it slower.
 A seal of 0.4.0 has counted no such holder, and its digest must still match. So a win now records how many names it has, and only such wins are added. The scenarios are `listing` and `listing-one`.
 
-The other way is to close, settle and then seal, so that the holders are really stored. It would cure the feed too, but changes the markers, on which promise 1 rests, so it was not built in the time at hand.
+The other way is to close, settle and then seal, so that the holders are really stored. It would have cured [the feed](bugs/feed-lacked-a-voided-holder.md) too, but changes the markers, on which promise 1 rests, so it was not built in the time at hand.
 Closing would be a new stage before *closed* that refuses only the slots of intents. Once a majority of each group has it and has finished its votes for those, the order lists the span, makes open fates yield, and writes the holders of those that have won. Only then does it seal.
 
 ### What remains
 
-- **The feed** has only stored slots, so it lacks a holder that a seal has voided. A backup has the intent and the fate, from which the holder follows again.
 - Attempts of 0.4.0 keep their fates under the last name, so the releases, the proofs and their limits remain for those.
+  A retirement cannot settle them first: a fate names none of its claim's other names, and an open attempt has left nothing at all under the last name that would lead to them.
 - A loss of older data can leave [a part of a claim](bugs/restore-had-a-part-of-a-claim.md#what-remains).
 
 ## The first design

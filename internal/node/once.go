@@ -35,6 +35,8 @@ type Visitor struct {
 
 	// Owner is what the caller's claim says of it, but for the time.
 	Owner once.Owner
+	// PlainID is the id that the caller's token had in a cluster without TLS, if that is another.
+	PlainID string
 	// MayPropose is asked before each proposal.
 	MayPropose func(slot string) error
 	// LastFence is [stream.OnceCall.LastFence].
@@ -54,7 +56,14 @@ func (n *Node) ServeOnce(ctx context.Context, v Visitor, name, digest, id string
 		c.Log = l
 	}
 	first := c.Next
-	answer, err := c.Serve(onceNode{chainSlots{n, ctx}, v}, r)
+	o := onceNode{chainSlots{n, ctx}, v}
+	answer, err := c.Serve(o, r)
+	if err == once.ErrNoRun && v.PlainID != "" { // the run may have begun without TLS, and is then of the identity that an import has named, or of any
+		if author, known := o.authorOf(once.Slot(name, r.Claim)); known && (author == "" || author == v.Identity) {
+			v.PlainID, id = "", v.PlainID
+			return n.ServeOnce(ctx, v, name, digest, id, r)
+		}
+	}
 	if err == errBeyondLastFence {
 		return n.ServeOnce(ctx, v, name, digest, c.ID, once.Request{Op: once.Look, TakeOverAfter: r.TakeOverAfter})
 	}
@@ -143,7 +152,7 @@ func (o onceNode) Barred(slot string) silence.Duration {
 	if o.slots.cfg.Guard == nil {
 		return 0
 	}
-	author := o.authorOf(slot)
+	author, _ := o.authorOf(slot)
 	if author == "" {
 		return 0
 	}
@@ -152,20 +161,20 @@ func (o onceNode) Barred(slot string) silence.Duration {
 	return o.slots.heartbeats.Barred(ctx, author, slot)
 }
 
-// authorOf returns the identity whose proposal has won a slot, or "" if that is not known.
-func (o onceNode) authorOf(slot string) string {
+// authorOf returns the identity whose proposal has won a slot, if that is known.
+func (o onceNode) authorOf(slot string) (_ string, known bool) {
 	if author, known := o.slots.authors.get(slot); known {
-		return author
+		return author, true
 	}
 	ctx, cancel := context.WithTimeout(o.slots.ctx, keeperTimeout)
 	defer cancel()
 	for _, h := range o.slots.records.Inspect(ctx, slot) {
 		if h.Err == nil && h.Record.Decided {
 			o.slots.authors.put(slot, strings.Clone(h.Record.Proposal.Owner))
-			return h.Record.Proposal.Owner
+			return h.Record.Proposal.Owner, true
 		}
 	}
-	return ""
+	return "", false
 }
 
 // maxHints bounds each kind of hints.

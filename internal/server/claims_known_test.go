@@ -52,20 +52,3 @@ func TestKnownIssueAListingLacksAHolderThatASealOvertook(t *testing.T) {
 	}
 	known.Issue(t, broken)
 }
-
-func TestKnownIssueTheFeedLacksAHolderThatASealOvertook(t *testing.T) {
-	a, _, _ := startCluster(t)
-	a.importSlots("day/1\x1fc00000000", sharedFate("0")+"A", sharedFate("0"), sharedWin(""))
-	a.finishOrder("seal", "day/")
-	a.get("/v1/decisions?prefix=day/").has(`day/1\u001fc"`)
-	var feed answer
-	eventually(t, "the feed has the intent", func() bool {
-		feed = a.get("/v1/watch?prefix=day/&wait=1s")
-		return feed.says(`day/1\u001fc00000000"`)
-	})
-	var broken error
-	if !feed.says(`day/1\u001fc"`) {
-		broken = errors.New("the feed of a sealed prefix has only the intent of a name that is held")
-	}
-	known.Issue(t, broken)
-}

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -250,6 +251,44 @@ func TestASealsCountAndListingHaveTheHolderThatItOvertook(t *testing.T) {
 	}
 	counted, _ := json.Marshal(want)
 	a.order("/v1/books/seal?prefix=day/", "").has(string(counted))
+}
+
+// poll returns the pages of a feed from a cursor on, up to the first that says some text, and the cursor of that one without its ticket.
+func (m *member) poll(prefix, cursor, text string) (pages, last string) {
+	m.t.Helper()
+	eventually(m.t, "the feed says "+text, func() bool {
+		got := m.get("/v1/watch?wait=1s&prefix=" + prefix + map[bool]string{true: "&cursor=" + cursor}[cursor != ""])
+		var page struct{ Cursor string }
+		must(m.t, json.Unmarshal([]byte(got.body), &page))
+		pages, cursor = pages+got.body, cmp.Or(page.Cursor, cursor)
+		return got.says(text)
+	})
+	last, _, _ = strings.Cut(cursor, ".")
+	return pages, last
+}
+
+func TestTheFeedHasAHolderThatASealOvertook(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	a.importSlots("day/1\x1fc00000000", sharedFate("0")+"A", sharedFate("0"), sharedWin(""), "day/2\x1fc00000000", sharedFate("1")+"B")
+	a.finishOrder("seal", "day/")
+	if pages, _ := b.poll("day/", "", `"complete"`); !strings.Contains(pages, `day/1\u001fc"`) || strings.Contains(pages, `day/2\u001fc"`) {
+		t.Errorf("the feed has %s", pages)
+	}
+}
+
+// Either the claim has won in time, or the watcher has found it overdue.
+func TestACursorDoesNotPassAnIntentThatMayYetWin(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	_, cursor := b.poll("day/", "", `"complete"`)
+	a.importSlots("day/1\x1fc00000000", sharedFate("0")+"A")
+	_, cursor = b.poll("day/", cursor, `day/1\u001fc00000000"`)
+	won := a.importAnswer(sharedFate("0"), sharedWin("")).says(`"conflicts":[]`)
+	a.finishOrder("seal", "day/")
+	if pages, _ := a.poll("day/", cursor, `"complete"`); strings.Contains(pages, `day/1\u001fc"`) != won {
+		t.Errorf("the claim has won: %t, and the feed has %s", won, pages)
+	}
 }
 
 func TestAHolderThatASealOvertookIsNoConflictForAnImport(t *testing.T) {

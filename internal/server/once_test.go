@@ -308,6 +308,33 @@ func TestOnceKeepsToRightsAndIdentities(t *testing.T) {
 	admin.look("pay/1").isProblem(403, "forbidden")
 }
 
+// decisionsUnder returns what an export has under a prefix, as the body of an import.
+func (m *member) decisionsUnder(prefix string) string {
+	m.t.Helper()
+	var all []json.RawMessage
+	for pages := json.NewDecoder(strings.NewReader(m.exportOf(prefix))); pages.More(); {
+		var page struct{ Decisions []json.RawMessage }
+		must(m.t, pages.Decode(&page))
+		all = append(all, page.Decisions...)
+	}
+	body, err := json.Marshal(all)
+	must(m.t, err)
+	return string(body)
+}
+
+func TestAnOpenRunCanBeEndedAfterAnImportWithAnIdentity(t *testing.T) {
+	t.Parallel()
+	old, _, _ := startCluster(t)
+	old.begin("pay?token="+aToken).stands(201, "claimed", 1)
+	l := layOutLocked(t)
+	owner, stranger := l.members[0].as(l.token("app", almighty, tomorrow)), l.members[1].as(l.token("other", almighty, tomorrow))
+	l.start()
+	owner.askInHTTP1("POST", "/v1/import?identity=app", old.decisionsUnder("pay/")).has(`"conflicts":[]`)
+	stranger.end("pay?run=0."+aToken, "stolen").isProblem(409, "no-such-run")
+	owner.end("pay?run=0."+otherToken, "guessed").isProblem(409, "no-such-run")
+	owner.end("pay?run=0."+aToken, "paid").stands(201, "succeeded", 1)
+}
+
 func TestBeatsDoNotKeepARunWhoseOwnerHasLostItsRight(t *testing.T) {
 	t.Parallel()
 	l := layOutLocked(t)

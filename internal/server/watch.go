@@ -161,19 +161,31 @@ func (a *api) feedFor(reader *access.Identity) watch.Source {
 				yield(nil, problem.BadRequest.Because("%v", err))
 				return
 			}
-			for u := range updates {
-				if q.Whole {
-					if u.Decisions, err = a.node.Records().WithDoubts(ctx, u.Decisions); err != nil {
-						yield(nil, err)
-						return
-					}
-				}
-				if !yield(eventsOf(&u, reader, q.Whole), nil) {
+			complete := a.node.WithVoidedHolders
+			if q.Whole { // a backup has the intents and the fates, from which the holders follow
+				complete = a.withDoubts
+			}
+			for u, err := range complete(ctx, updates) {
+				if err != nil {
+					yield(nil, err)
+					return
+				} else if !yield(eventsOf(&u, reader, q.Whole), nil) {
 					return
 				} else if u.CutOff {
 					yield(nil, errors.New(u.Waiting))
 					return
 				}
+			}
+		}
+	}
+}
+
+func (a *api) withDoubts(ctx context.Context, updates iter.Seq[feed.Update]) iter.Seq2[feed.Update, error] {
+	return func(yield func(feed.Update, error) bool) {
+		for u := range updates {
+			var err error
+			if u.Decisions, err = a.node.Records().WithDoubts(ctx, u.Decisions); !yield(u, err) {
+				return
 			}
 		}
 	}

@@ -467,6 +467,8 @@ Found in release 0.2.0:
 - [A withdrawn claim of `once` won later](withdrawn-claim-won-later.md)
 - [An interrupted restore that later met damage needed a new cluster](interrupted-restore-met-damage.md)
 - [A listing lacked a voided holder at the end of a page](page-ended-at-a-voided-holder.md)
+- [The feed lacked a holder that a seal had voided](feed-lacked-a-voided-holder.md)
+- [A run that was open at an export could not be ended after `import --identity`](imported-run-could-not-be-ended.md)
 - [One trim made every backup unrestorable](a-trim-made-backups-unrestorable.md)
 - [An import called a holder that a seal had voided a conflict](import-called-a-voided-holder-a-conflict.md)
 - [The marker of one batch killed an imported chain](one-batchs-marker-killed-a-chain.md)

@@ -6,7 +6,7 @@
 
 **Cause.** These have their identities inside their values, and the flag set only the owner of the slot.
 
-**Fix.** The node writes the identity into each entry and each win that has none. A run of `once` that was open at the export still cannot be ended by its owner, since its token is hashed without the identity.
+**Fix.** The node writes the identity into each entry and each win that has none. A run of `once` that was open at the export [needed another fix](imported-run-could-not-be-ended.md).
 
 **Test.** `TestAnIdentityOwnsTheEntriesAndClaimsThatHaveNone`.
 
