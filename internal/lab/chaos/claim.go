@@ -174,7 +174,7 @@ func (r *ClaimRecord) Judge(ctx context.Context, c *client.Client) history.Findi
 	return r.findings
 }
 
-// JudgeListing follows Judge. It takes the slots that a listing or a feed has shown of a sealed prefix, which must have just the holders.
+// JudgeListing follows Judge. It takes the slots that a listing or a feed has shown of a prefix, which must have just the holders.
 func (r *ClaimRecord) JudgeListing(what, prefix string, slots []string) history.Findings {
 	r.findings = history.NewFindings()
 	for _, name := range slices.Sorted(maps.Keys(r.holders)) {

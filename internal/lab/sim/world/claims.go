@@ -25,6 +25,10 @@ func (w *world) useClaims(ctx context.Context) (judge func()) {
 	record, step := chaos.NewClaimRecord(), w.setup.Latency+w.setup.Sync
 	w.claims = record
 	closes := r.IntN(3) > 0
+	var feed func() ([]string, bool)
+	if r.IntN(2) == 0 {
+		feed = w.watchClaims()
+	}
 	w.callInBursts(ctx, r, 15, func() {
 		if names := record.Latest(); closes && names != nil && r.IntN(8) == 0 {
 			prefix := pick(r, path.Dir(names[0])+"/", pick(r, names...), pick(r, names...))
@@ -41,11 +45,38 @@ func (w *world) useClaims(ctx context.Context) (judge func()) {
 			w.through(10*time.Minute, w.members(), func(ctx context.Context, c *client.Client) { judged <- record.Judge(ctx, c) })
 		})
 		w.findings.Add(<-judged)
+		if feed != nil {
+			if slots, whole := feed(); w.judge(history.Recovers, whole || hook.Starved, "", "the feed of the claims is not complete") && whole {
+				w.findings.Add(record.JudgeListing("the feed", "claimed/", slots))
+			}
+		}
 		for m := range w.books.confirmed.All {
 			if m.Stage == seal.Sealed && strings.HasPrefix(m.Span.Prefix, "claimed/") {
 				w.checkHolders(m.Span.Prefix)
 			}
 		}
+	}
+}
+
+// watchClaims follows the feed of the claims' names. Its result waits until that is complete, and returns the slots.
+func (w *world) watchClaims() (shown func() (slots []string, whole bool)) {
+	var slots []string
+	var wanted time.Time
+	whole := make(chan bool, 1)
+	w.clients.spawn(func() {
+		w.through(3*time.Hour, w.machines, func(ctx context.Context, c *client.Client) {
+			for e := range c.Watch(ctx, client.WatchQuery{Prefix: "claimed/"}) {
+				if slots = append(slots, e.Slot); !wanted.IsZero() && e.Complete.After(wanted) {
+					whole <- true
+					return
+				}
+			}
+		})
+	})
+	return func() ([]string, bool) {
+		wanted = time.Now()
+		complete := w.await(100*time.Millisecond, func() bool { return len(whole) > 0 })
+		return slots, complete
 	}
 }
 
