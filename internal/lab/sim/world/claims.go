@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -11,6 +12,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/lab/chaos"
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 )
 
@@ -27,7 +29,7 @@ func (w *world) useClaims(ctx context.Context) (judge func()) {
 	closes := r.IntN(3) > 0
 	var feed func() ([]string, bool)
 	if r.IntN(2) == 0 {
-		feed = w.watchClaims()
+		feed = w.watchClaims(ctx)
 	}
 	w.callInBursts(ctx, r, 15, func() {
 		if names := record.Latest(); closes && names != nil && r.IntN(8) == 0 {
@@ -58,25 +60,31 @@ func (w *world) useClaims(ctx context.Context) (judge func()) {
 	}
 }
 
-// watchClaims follows the feed of the claims' names. Its result waits until that is complete, and returns the slots.
-func (w *world) watchClaims() (shown func() (slots []string, whole bool)) {
+// watchClaims follows the feed of the claims' names, in connections of some seconds, until ctx ends. Its result then makes that complete.
+func (w *world) watchClaims(ctx context.Context) (shown func() (slots []string, whole bool)) {
 	var slots []string
-	var wanted time.Time
-	whole := make(chan bool, 1)
-	w.clients.spawn(func() {
-		w.through(3*time.Hour, w.machines, func(ctx context.Context, c *client.Client) {
-			for e := range c.Watch(ctx, client.WatchQuery{Prefix: "claimed/"}) {
-				if slots = append(slots, e.Slot); !wanted.IsZero() && e.Complete.After(wanted) {
-					whole <- true
+	query, ended := client.WatchQuery{Prefix: "claimed/"}, make(chan struct{})
+	watch := func(patience time.Duration, untilComplete bool) (complete bool) {
+		w.through(patience, w.members(), func(ctx context.Context, c *client.Client) {
+			for e := range c.Watch(ctx, query) {
+				slots, query.Cursor = append(slots, e.Slot), cmp.Or(e.Cursor, query.Cursor)
+				if complete = !e.Complete.IsZero(); complete && untilComplete {
 					return
 				}
 			}
 		})
+		return complete
+	}
+	w.clients.spawn(func() {
+		for ctx.Err() == nil {
+			watch(5*time.Second, false)
+		}
+		close(ended)
 	})
-	return func() ([]string, bool) {
-		wanted = time.Now()
-		complete := w.await(100*time.Millisecond, func() bool { return len(whole) > 0 })
-		return slots, complete
+	return func() (_ []string, whole bool) {
+		<-ended
+		check(w.asOperator(func() error { whole = watch(local.RecoveryTime, true); return nil }))
+		return slots, whole
 	}
 }
 
