@@ -13,6 +13,10 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/node"
 )
 
 func goodLines(count, valueBytes int) string {
@@ -196,6 +200,35 @@ func TestTheMarkerOfOneBatchIsImportedOnlyBeforeALaterBatch(t *testing.T) {
 		file := fmt.Sprintf(`{"verdict_export":"header"}%[1]s%[3]s%[1]s{"slot":"c\u001fb%016[2]x","value":"v","key":"chain"}%[1]s{"verdict_export":"trailer","lines":2}`, "\n", last, marker)
 		if steps, err := stepsOfImport(t, file); err != nil || slices.Contains(steps, "retire") != want || !slices.Contains(steps, "decide") {
 			t.Errorf("with the batch %d it does %v: %v", last, steps, err)
+		}
+	}
+}
+
+func TestTheMarkerOfOneSlotOfAClaimIsNotImported(t *testing.T) {
+	file := `{"verdict_export":"header"}` + "\n" + `{"retired":{"name":"x\u001fc00000000"}}` + "\n" + `{"verdict_export":"trailer","lines":1}`
+	if steps, err := stepsOfImport(t, file); err != nil || len(steps) > 0 {
+		t.Errorf("it does %v, which a node would refuse: %v", steps, err)
+	}
+}
+
+func TestAPageWithATrimNeedsTheBatchThatItHasKept(t *testing.T) {
+	layout, _, err := topology.New([]topology.Node{{Name: "a", Address: "a:1"}, {Name: "b", Address: "b:1"}, {Name: "c", Address: "c:1"}}, 2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	batch := func(index int) string { return fmt.Sprintf("c\x1fb%016x", index) }
+	own, trim := layout.GroupOf(batch(5)), (*seal.Markers)(nil).With(seal.Marker{Span: seal.Before("c\x1fb", batch(5)), Stage: seal.Retired})
+	for _, c := range []struct {
+		group             uint32
+		after, slot, next string
+		want              bool
+	}{
+		{own, "", "d", "", true}, {own, batch(2), "a", "", true}, {own, "", batch(5), "", false}, {own, "", batch(7), batch(7), false},
+		{own, batch(5), "d", "", false}, {own, "", "a", batch(3), false}, {1 - own, "", "d", "", false},
+	} {
+		page := node.Listing{Decisions: []replica.Entry{{Slot: c.slot}}, Next: c.next, Retired: trim}
+		if got := admin.WasOvertaken(layout, node.Range{Group: c.group, After: c.after}, page); got != c.want {
+			t.Errorf("%+v: got %t", c, got)
 		}
 	}
 }

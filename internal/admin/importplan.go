@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/verdict-project/verdict/internal/admin/oncelog"
+	"github.com/verdict-project/verdict/internal/core/chain"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/node/retention"
@@ -60,6 +61,8 @@ func (p *importPlan) addNote(l Line) error {
 	switch {
 	case span == nil:
 		p.seals = append(p.seals, *l.note)
+	case span.Kind == seal.KindSlot && strings.Contains(span.Prefix, chain.ClaimTag): // no order can name it, so its name's retirement has overtaken a reader
+		p.retired = append(p.retired, *span)
 	case l.reachesBeyond() && p.wider == SkipWider:
 		p.skipped = append(p.skipped, *span)
 	case l.reachesBeyond() && p.wider == "":

@@ -4,8 +4,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/chain"
+	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/seal"
+	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -44,6 +47,23 @@ func trimOf(span stream.Span) (batches, bound string) {
 func isTrim(span stream.Span) bool {
 	batches, _ := trimOf(span)
 	return batches != ""
+}
+
+// WasOvertaken reports whether a page has the marker of one slot of a chain or a claim, or a trim without the batch that it has kept.
+// A replica reads its markers after its records, so that batch may have been decided in between.
+func WasOvertaken(layout *topology.Map, r node.Range, page node.Listing) bool {
+	for _, span := range stream.SpansOf(page.Retired) {
+		if span.Kind == seal.KindSlot && chain.IsSlot(span.Prefix) {
+			return true
+		} else if !chain.IsTrim(span.Span) || span.Bound <= r.After || page.Next != "" && page.Next < span.Bound || layout.GroupOf(span.Bound) != r.Group {
+			continue
+		}
+		i, _ := slices.BinarySearchFunc(page.Decisions, span.Bound, func(e replica.Entry, slot string) int { return strings.Compare(e.Slot, slot) })
+		if i == len(page.Decisions) || !strings.HasPrefix(page.Decisions[i].Slot, span.Prefix) {
+			return true
+		}
+	}
+	return false
 }
 
 // IsTrimmable reports whether a slot is a batch of a chain, and not of an election.

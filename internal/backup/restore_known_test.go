@@ -5,7 +5,9 @@ package backup
 import (
 	"errors"
 	"testing"
+	"time"
 
+	"github.com/verdict-project/verdict/internal/archive"
 	"github.com/verdict-project/verdict/internal/lab/known"
 )
 
@@ -19,5 +21,17 @@ func TestKnownIssueARestoreNeedsANewClusterIfWhatItWasLoadingIsThenDamaged(t *te
 	}
 	_, err := startTarget(t).restore(f, true)
 	must(t, err)
+	known.Issue(t, broken)
+}
+
+// A writer without the place's id names its first segment otherwise, as release 0.4.0 does.
+func TestKnownIssueALateFirstSegmentOfAnEarlierReleaseSpoilsANewBackup(t *testing.T) {
+	f, _ := memFolder(t)
+	earlier, err := openWriter(t.Context(), f, "old", archive.Keys{})
+	must(t, err)
+	earlier.placeID, earlier.nextAudit = "", time.Now().Add(time.Hour)
+	ticking{start: time.Now()}.fill(t, f, 2)
+	must(t, earlier.append(t.Context(), header{}, nil))
+	_, broken := openWriter(t.Context(), f, "old", archive.Keys{})
 	known.Issue(t, broken)
 }

@@ -118,8 +118,9 @@ func NewPlan(file *topology.Map, surveys []*Survey, choices Choices) (*Plan, *Re
 	}
 	p.To = layout.Cluster.String()
 	p.Retired, p.Sealed = spansByStage(markers)
-	p.cutTrims(surveys)
-	if err := p.checkViable(layout); err != nil {
+	if err := p.cutTrims(surveys); err != nil {
+		return nil, nil, err
+	} else if err := p.checkViable(layout); err != nil {
 		return nil, nil, err
 	} else if p.Spared, err = p.findSpared(old, surveys); err != nil {
 		return nil, nil, err

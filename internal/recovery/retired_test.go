@@ -2,10 +2,12 @@ package recovery_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -108,4 +110,32 @@ func TestATrimIsRecoveredInEveryGroupOnlyUpToTheLastBatchOfAnyDisk(t *testing.T)
 			})
 		})
 	}
+}
+
+func TestAPlanRefusesAnEarlierReleasesSurveyOfATrimmedChain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		layout, _, err := topology.New([]topology.Node{{Name: "a", Address: "a:1"}, {Name: "b", Address: "b:1"}, {Name: "c", Address: "c:1"}}, 1)
+		must(t, err)
+		var surveys []*recovery.Survey
+		for _, n := range layout.Nodes {
+			m := &machine{t, layout, pebblefs.NewMem(), t.TempDir()}
+			opts := m.options()
+			opts.Cluster, opts.Node, opts.NodeName = layout.Cluster, uint32(len(surveys)+1), n.Name
+			s, err := store.Open(opts)
+			must(t, err)
+			marked := replica.Batch{Header: &replica.Header{Joined: true, Epoch: replica.Epoch{{Holder: 1}, {Holder: 2}, {Holder: 3}}}}
+			marked.Markers = marked.Markers.With(seal.Marker{Span: seal.Before("c\x1fb", "c\x1fb0000000000000009"), Stage: seal.Retired})
+			must(t, errors.Join(s.Commit([]store.Update{{Group: s.Group(0), Batch: marked}}), s.Close()))
+			var survey recovery.Survey
+			text, err := json.Marshal(m.survey(n.Name))
+			must(t, errors.Join(err, json.Unmarshal(text, &survey)))
+			surveys = append(surveys, &survey)
+		}
+		_, _, err = recovery.NewPlan(layout, surveys, recovery.Choices{})
+		must(t, err)
+		surveys[1].LastBatches = nil
+		if _, _, err := recovery.NewPlan(layout, surveys, recovery.Choices{}); !strings.Contains(fmt.Sprint(err), "survey that directory again") {
+			t.Errorf("got the error %v, want a refusal", err)
+		}
+	})
 }

@@ -55,8 +55,8 @@ type Survey struct {
 	Retired []stream.Span `json:"retired,omitempty"`
 	// Sealed has the other spans that any of its groups has sealed, or begun to seal.
 	Sealed []stream.Span `json:"sealed,omitempty"`
-	// LastBatches has the slot of the directory's last batch of each chain: see trims.go.
-	LastBatches []string `json:"last_batches,omitempty"`
+	// LastBatches has the slot of the directory's last batch of each chain: see trims.go. It is nil only in a survey of release 0.4.0.
+	LastBatches []string `json:"last_batches,omitzero"`
 	// RecoveredTo has the clusters of which the directory shows that a recovery began them.
 	RecoveredTo []string `json:"recovered_to,omitempty"`
 	// Handovers has what it holds of those to the Owner's cluster and to RecoveredFrom: see [retention.Handover.Take].

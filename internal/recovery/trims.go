@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -33,7 +34,8 @@ func holdsProposal(entry replica.Entry) bool {
 }
 
 // outside leaves out the retired ones, which a salvage finds and does not write.
-func (l lastBatches) outside(markers *seal.Markers) (slots []string) {
+func (l lastBatches) outside(markers *seal.Markers) []string {
+	slots := []string{}
 	for _, slot := range l {
 		if markers.Stage(slot) != seal.Retired {
 			slots = append(slots, slot)
@@ -44,15 +46,19 @@ func (l lastBatches) outside(markers *seal.Markers) (slots []string) {
 }
 
 // cutTrims sets [Plan.Untrimmed], and takes those out of the plan's other spans. A trim that had only been sealed has deleted nothing, and is not cut.
-func (p *Plan) cutTrims(surveys []*Survey) {
+func (p *Plan) cutTrims(surveys []*Survey) error {
 	all := slices.Concat(p.Retired, p.Sealed)
 	all = slices.DeleteFunc(all, func(span stream.Span) bool { return span.Kind == seal.KindSlot }) // on a disk, such a marker was ordered
 	trims := admin.TrimsAmong(all)
 	for _, s := range surveys {
+		if s.LastBatches == nil && len(s.Groups) > 0 && len(trims) > 0 {
+			return fmt.Errorf("the survey of node %s is of an earlier release, and does not say how far its trimmed chains go: survey that directory again with this one", s.Node)
+		}
 		for _, slot := range s.LastBatches {
 			trims.Note(slot)
 		}
 	}
 	p.Untrimmed = slices.DeleteFunc(all, func(span stream.Span) bool { return !trims.Overreaches(span) })
 	p.Retired, p.Sealed = trims.Cut(p.Retired), slices.DeleteFunc(p.Sealed, trims.Overreaches)
+	return nil
 }

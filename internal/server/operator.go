@@ -177,12 +177,11 @@ func (a *api) groupOf(w http.ResponseWriter, r *http.Request) (uint32, bool) {
 	return uint32(group), true
 }
 
-// listForExport reads a page again if a trim has overtaken one of its batches, since it then lacks the later one that the trim has kept.
+// listForExport reads a page again while a trim or a retirement has overtaken it. The markers of earlier releases can look the same for good.
 func (a *api) listForExport(ctx context.Context, r node.Range) (found node.Listing, err error) {
-	const tries = 3
+	const tries = 8
 	for range tries {
-		found, err = a.node.Records().List(ctx, r)
-		if err != nil || !slices.ContainsFunc(stream.SpansOf(found.Retired), func(s stream.Span) bool { return chain.Cuts(s.Span) }) {
+		if found, err = a.node.Records().List(ctx, r); err != nil || !admin.WasOvertaken(a.node.Map(), r, found) {
 			break
 		}
 	}

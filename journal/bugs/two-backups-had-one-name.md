@@ -11,3 +11,9 @@
 **Test.** `TestACopyThatSkipsKnownNamesFollowsANewBackupAndOneThatHasLostItsEnd`, `TestTheTablesOfBothMixedBackupsAreRestored`.
 
 **Cost.** Format 3 of backups.
+
+## What remains
+
+Release 0.4.0 names its first segment without the place's id. So if it is killed while the storage holds that write back, and this release begins in the same place, both first segments are stored.
+A model-run test of the tools found that. The backup stops and says that it is mixed, within seconds of its start, so nothing that was complete is lost.
+To pass over the stray was not built: every reader would have to guess that it is no remnant of another backup, which is the mistake that the names are there to prevent.
