@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -69,6 +70,23 @@ func TestARelayedBeginMayClaimOnlyTheRunThatComesNext(t *testing.T) {
 		answer, err := c.RelayOnce(t.Context(), stream.OnceCall{Op: stream.OnceBegin, Name: "pay", Token: strings.Repeat("t", 32), TakeOverAfter: time.Minute})
 		if err != nil || answer.Fence != 4 || strings.Join(bounds, " ") != "1 3 4" {
 			t.Errorf("got %+v and %v, after copies for the runs %q", answer, err, bounds)
+		}
+	})
+}
+
+func TestARelayedBeginThatIsDeniedInDoubtHasAnUnknownOutcome(t *testing.T) {
+	var copies atomic.Int32
+	withAnswers(t, func(*http.Request) (int, string) {
+		if copies.Add(1) == 1 {
+			return http.StatusServiceUnavailable, `{"type":"urn:verdict:problem:unavailable"}`
+		}
+		return http.StatusForbidden, `{"type":"urn:verdict:problem:forbidden"}`
+	}, func(t *testing.T, c *Client) {
+		for _, want := range []bool{true, false} {
+			_, err := c.RelayOnce(t.Context(), stream.OnceCall{Op: stream.OnceBegin, Name: "pay", Token: strings.Repeat("t", 32)})
+			if _, isUnknown := errors.AsType[*UnknownOutcomeError](err); isUnknown != want || !errors.Is(err, ErrDenied) {
+				t.Errorf("after %d copies: %v", copies.Load(), err)
+			}
 		}
 	})
 }

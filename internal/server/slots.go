@@ -10,6 +10,7 @@ import (
 	"mime"
 	"net"
 	"net/http"
+	"os"
 	"net/netip"
 	"net/url"
 	"slices"
@@ -381,8 +382,10 @@ func bodyProblem(err error, tooLarge *problem.Problem) *problem.Problem {
 		return tooLarge
 	case err == h2.ErrLength:
 		return problem.BadRequest.Because("%v; nothing was proposed", err)
+	case errors.Is(err, os.ErrDeadlineExceeded): // its sender may only have been paused, and would take a 400 as final
+		return problem.Unavailable.Because("the body did not arrive in time; nothing was proposed: send it again")
 	}
-	return problem.BadRequest.Because("the body is broken, or did not arrive in time; nothing was proposed")
+	return problem.BadRequest.Because("the body is broken; nothing was proposed")
 }
 
 var errValueTooLarge = problem.ValueTooLarge.Because(

@@ -559,6 +559,7 @@ Found in release 0.2.0:
 - [During an upgrade, a withdrawn token won at an old node](withdrawn-token-won-at-an-old-node.md)
 - [The runners' witness swallowed signals](a-witness-swallowed-signals.md)
 - [The mended middleware erred in three new ways](the-mended-middleware-erred-anew.md)
+- [A body that came late was refused for good](a-late-body-was-refused-for-good.md)
 - [The Go middleware replayed a payout that its deadline had cut short](go-replayed-a-payout-that-its-deadline-cut.md)
 - [A late copy of a campaign won a term for nobody](a-late-campaign-won-a-term-for-nobody.md)
 - [A close dropped a result that was on its way](a-close-dropped-a-result-on-its-way.md)

@@ -35,6 +35,16 @@ func TestExpressStoresNoAnswerOfAnOuterTimeout(t *testing.T) {
 			s.awaitEnd(line, name, order, "").is(500, "may have been carried out")
 			s.hasRun(1, order)
 		}
+		for by, status := range map[string]int{"": 503, "timer": 504} { // which stands behind the middleware
+			order := "inner" + by
+			line := fmt.Sprintf("POST /inner?by=%s&order=%s&inner=%[2]s-late", by, order)
+			finish := s.hurdle(order)
+			if first := s.ask(line, name, order, ""); first.status != status {
+				t.Errorf("the timeout has answered %d", first.status)
+			}
+			finish()
+			s.awaitEnd(line, name, order, "").is(500, "may have been carried out")
+		}
 		for range 2 { // the handler's own answer has lost its context
 			s.ask("POST /queued?order=queued", name, "queued", "").is(402, "declined")
 		}

@@ -117,9 +117,11 @@ func (c *cluster) hedgeAfter(t *testing.T, name string, before func(*front, *dri
 
 var answerAtOnce = answerWith(200, "application/octet-stream", "v")
 
-func answerSlowly(f *front, d *driver) {
+func answerSlowly(f *front, d *driver) { answerAfter(1500*time.Millisecond, f, d) }
+
+func answerAfter(delay time.Duration, f *front, d *driver) {
 	f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
-		time.Sleep(1500 * time.Millisecond)
+		time.Sleep(delay)
 		return answerAtOnce(node, w, r)
 	})
 	d.read("slow")
@@ -161,6 +163,42 @@ func TestAFrozenNodeIsHedgedInTimeJustAfterASlowAnswer(t *testing.T) {
 	forEach(t, packages, func(t *testing.T, name string) {
 		after := c.hedgeAfter(t, name, answerSlowly)
 		if t.Log("another node was asked after", after); after > history.Patience {
+			t.Error("that is too late")
+		}
+	})
+}
+
+// passTwoFrozenNodes returns how soon a call asks a second and a third node, just after an answer that was slow.
+func (c *cluster) passTwoFrozenNodes(t *testing.T, name string, slow time.Duration) (second, third time.Duration) {
+	f := c.startFront(t)
+	d := c.driver(t, name, f.environment...)
+	d.read(name).is(t, "Undecided")
+	answerAfter(slow, f, d)
+	var asked atomic.Int64
+	times := make(chan time.Time, 3)
+	f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+		if !strings.HasSuffix(r.URL.Path, "/frozen") {
+		} else if n := asked.Add(1); n <= 3 {
+			if times <- time.Now(); n <= 2 {
+				<-r.Context().Done()
+				return true
+			}
+		}
+		return answerAtOnce(node, w, r)
+	})
+	if d.read("frozen").is(t, "value", "v"); len(times) < 3 {
+		t.Fatalf("%d nodes were asked", len(times))
+	}
+	first := <-times
+	return (<-times).Sub(first), (<-times).Sub(first)
+}
+
+// The third node would be asked after twice the second's time. That is judged by what the client has seen, which a busy machine may have made slower.
+func TestTwoFrozenNodesAreHedgedInTimeJustAfterASlowAnswer(t *testing.T) {
+	c := startCluster(alone{t}, local.Config{Nodes: 3, Groups: 10})
+	forEach(t, packages, func(t *testing.T, name string) {
+		second, third := c.passTwoFrozenNodes(t, name, 1300*time.Millisecond)
+		if t.Log("the others were asked after", second, third); third > max(history.Patience, 3*second-3*time.Second)+300*time.Millisecond {
 			t.Error("that is too late")
 		}
 	})

@@ -34,6 +34,10 @@ app.use((req, res, next) => {
 const keyed = idempotency(new Client(), 'keys/', req => req.get('customer'));
 const parse = express.raw({type: () => true, limit: '20mb'});
 const lookUp = (req, res, next) => (req.query.lookup ? Promise.all([bank(req.query.lookup), hangUpOf(req)]).then(() => sleep(20)).then(next) : next());
+app.use('/inner', keyed, (req, res, next) => { // as connect-timeout does on one route
+  bank(req.query.inner).then(() => setTimeout(() => (req.query.by ? res.status(504).end() : ((req.timedout = true), next({status: 503})))));
+  next();
+});
 app.use('/late', keyed, lookUp, parse);
 app.use(name === 'express4' ? [parse, keyed, keyed] : [keyed, keyed, parse]);
 app.all('/:how', async (req, res, next) => {

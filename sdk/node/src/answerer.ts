@@ -31,6 +31,8 @@ export const isInHandler = (res: ServerResponse): boolean => handlerWork.has(res
 export function mayBeOuter(res: ServerResponse, status: number): boolean {
   const [work, resource] = [context.getStore(), executionAsyncResource()];
   const [isConnection, isTimer] = ['getAsyncId' in resource, 'refresh' in resource];
+  // A timeout may also stand behind the middleware. The package connect-timeout leaves a mark.
+  if ((res.req as {timedout?: unknown}).timedout === true || (isTimer && [408, 503, 504].includes(status))) return true;
   if (isInHandler(res) || isConnection) return false;
   if (isTimer && !work?.isHandler) return true;
   // A pool may have connected for an outer step of this very request, and may pass the handler's callback on to the next tick.

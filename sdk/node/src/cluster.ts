@@ -13,6 +13,7 @@ import {Turns} from './turns.js';
 // Times are in milliseconds.
 const MIN_HEDGE_DELAY = 25;
 const MAX_UPLOAD_DELAY = 600; // what a batch's upload may add to that
+const THIRD_NODE_BY = 1700; // so that two frozen nodes cost under 2 s; the later beyond that a second is asked, the less hurry there is
 const FIRST_LATENCY = 75; // assumed until some have been measured
 const SLOWNESS_LASTS = 3000; // for which slow answers show that the cluster is slow
 const OVER_LONGEST = 1.1; // while it is, a call is hedged only after so many times the longest latency that is kept
@@ -293,7 +294,12 @@ class Call {
       this.#paid++;
     }
     this.#firstSent = Math.min(this.#firstSent, now);
-    this.#due = now + this.pace.hedgeDelay(node.patienceFor(this.request)) * 2 ** Math.max(this.#open.size - 1, 0); // two nodes may be frozen
+    let delay = this.pace.hedgeDelay(node.patienceFor(this.request));
+    if (this.#open.size === 1 && delay > THIRD_NODE_BY / 2) {
+      const early = THIRD_NODE_BY - (now - this.#firstSent);
+      delay = Math.min(delay, Math.max(early, -2 * early, MIN_HEDGE_DELAY));
+    }
+    this.#due = now + delay * 2 ** Math.max(this.#open.size - 1, 0); // two nodes may be frozen
     this.#free = Infinity;
     const size = this.request.body?.length ?? 0;
     // A hedge of a batch that is still being sent would only share the link with it.

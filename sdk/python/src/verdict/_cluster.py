@@ -28,6 +28,7 @@ from ._types import BeyondHead, Conflict, Denied, Invalid, Mismatch, NotHead, Re
 # Times are in seconds.
 _MIN_HEDGE_DELAY = 0.025
 _MAX_UPLOAD_DELAY = 0.6  # what a batch's upload may add to that
+_THIRD_NODE_BY = 1.7  # so that two frozen nodes cost under 2 s; the later beyond that a second is asked, the less hurry there is
 _FIRST_LATENCY = 0.075  # assumed until some have been measured
 _SLOWNESS_LASTS = 3.0  # for which slow answers show that the cluster is slow
 _OVER_LONGEST = 1.1  # while it is, a call is hedged only after so many times the longest latency that is kept
@@ -295,6 +296,9 @@ class _Call:
             self._paid += 1
         self._first_sent = min(self._first_sent, now)
         delay = self._pace.hedge_delay(node.patience_for(self._request))
+        if len(self._open) == 1 and delay > _THIRD_NODE_BY / 2:
+            early = _THIRD_NODE_BY - (now - self._first_sent)
+            delay = min(delay, max(early, -2 * early, _MIN_HEDGE_DELAY))
         self._due, self._free = now + delay * 2 ** max(len(self._open) - 1, 0), math.inf  # two nodes may be frozen
         if self._request.method == "POST":  # a hedge of a batch that is still being sent would only share the link with it
             self._due += min(len(self._request.body) / SLOWEST_UPLOAD, _MAX_UPLOAD_DELAY)

@@ -40,6 +40,7 @@ final class Cluster {
   // Times are in milliseconds.
   private static final double MIN_HEDGE_DELAY = 25;
   private static final double MAX_UPLOAD_DELAY = 600; // what a batch's upload may add to that
+  private static final double THIRD_NODE_BY = 1700; // so that two frozen nodes cost under 2 s; the later beyond that a second is asked, the less hurry there is
   private static final double LARGE_END_DELAY = 1500; // and what a larger end adds, since its hedge would share a slow link with it
   private static final double FIRST_LATENCY = 75; // assumed until some have been measured
   private static final double SLOWNESS_LASTS = 3000; // for which slow answers show that the cluster is slow
@@ -407,7 +408,12 @@ final class Cluster {
         pace.budget--;
         paid++;
       }
-      due = now + pace.hedgeDelay(node.patienceFor(request)) * Math.pow(2, Math.max(open.size() - 1, 0)); // two nodes may be frozen
+      double delay = pace.hedgeDelay(node.patienceFor(request));
+      if (open.size() == 1 && delay > THIRD_NODE_BY / 2) {
+        double early = THIRD_NODE_BY - (now - firstSent);
+        delay = Math.min(delay, Math.max(Math.max(early, -2 * early), MIN_HEDGE_DELAY));
+      }
+      due = now + delay * Math.pow(2, Math.max(open.size() - 1, 0)); // two nodes may be frozen
       free = NEVER;
       if (request.method().equals("POST")) { // a hedge of a batch that is still being sent would only share the link with it
         due += Math.min(request.body().length / Node.SLOWEST_UPLOAD, MAX_UPLOAD_DELAY);
