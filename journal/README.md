@@ -193,6 +193,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [Sending the packages' calls to their slots' nodes](placing-the-packages-calls.md) | At fifty nodes no proposal takes a second hop, where 98% did | A busy Python client gains from the saved hop alone. |
 | [The packages in ordinary set-ups](packages-in-ordinary-set-ups.md) | One cluster and identity for life, a node for each address of a name, and a batch whose timeout counts from its last answer | A certificate always names its identity. |
 | [What `once` records when a caller knows more](once-ends-and-releases.md) | A result that cannot be recorded ends its run, and an unused claim is released in its own slot | Every claim that ran nothing can be released. |
+| [What callers are only warned of](warnings-for-callers.md) | Four warnings became refusals or safe defaults. For the others the product cannot tell, or a refusal would stop sound programs | A pipe hides all of its producer |
 | [`Idempotency-Key` middleware](idempotency-middleware.md) | Every way in which a handler can end is stored as a result, so none runs it again | |
 | [`once` in the server](once-in-the-server.md) | The nodes run the state machine on the old layout, and a client has one heartbeat that lists its open runs | A connection for each call will do, as it does for chains. |
 | [Where a withdrawal of `once` is stored](withdrawals.md) | In a slot of its own, and a claim that wins in spite of it is void | Beside another's run a withdrawal has nothing to do. |

@@ -33,9 +33,14 @@ Now the second hedge waits no longer than the first. For the delay itself, three
 On a full link all calls take about as long, so a few needless hedges push the rest over any tight limit. The median leaves room for that. Slow flushes spread the latencies, and there it costs nothing.
 A probe could tell a frozen node from a slow one, but not behind a balancer that picks a node for each request, so that was not built.
 
+## The third node
+
+After one answer of 1.3 s, a call asked a second node after 1.44 s and a third after 2.87 s. Now the third is asked by 1.7 s. Hedges that come later than that are hurried less and less, since their calls are late anyway.
+The benchmarks then gave no late call of 416, and 14.9 and 14.8 calls a second on the full link, as before. `TestTwoFrozenNodesAreHedgedInTimeJustAfterASlowAnswer` shows it.
+
 ## What remains
 
-Once one of the last 64 calls took 0.8 s, and others are still slow, two frozen nodes can cost a call over 2 s. No timer can tell those from slow answers any sooner.
+After an answer of over 1.6 s, or while the third node is slow too, two frozen nodes can cost a call over 2 s. No timer can tell those from slow answers any sooner.
 
 Probes were then tried, in Python. A call whose node had sent nothing for 0.5 s probed all nodes, and was hedged 0.2 s later if only others had answered. With answers of 0.8 to 1.15 s and two nodes frozen,
 3 calls of 195 were late, in place of 41 of 162. But on the full link, which here carried the probes too and took as long over each as over a call, 1.5 calls a second got through in place of 14.9. That is worse than a late call, so it was not kept.
