@@ -117,3 +117,23 @@ func TestKnownIssueLinksThatAllStallPassForAnOverload(t *testing.T) {
 	}
 	known.Race(t, shed, known.AtMost("calls that were shed", got.shed, stallingCalls/10))
 }
+
+// A node that is starved reads its links only now and then. Each then carries one least window of large values in every such turn, and
+// that cannot be told from a slow link.
+func TestKnownIssueNodesThatAreAllStarvedShedLargeValues(t *testing.T) {
+	const rate, seconds, turn = 2000, 4, 300 * time.Millisecond
+	var got *tally
+	onWires(t, 5, 7, func(t *testing.T, w *wired) {
+		calls := w.offer(rate, seconds*time.Second, w.all(), values(1<<10))
+		for i := range int(5 * seconds * time.Second / turn) {
+			w.silence(w.all(), []int{i % 5}, turn*9/10)
+			time.Sleep(turn / 5)
+		}
+		got = calls()
+	})
+	var shed error
+	if got.shed > 0 {
+		shed = fmt.Errorf("of %d calls, %v", rate*seconds, got)
+	}
+	known.Race(t, shed, known.AtMost("calls without a decision", rate*seconds-got.answered, rate*seconds*2/3))
+}

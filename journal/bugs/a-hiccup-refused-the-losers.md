@@ -18,3 +18,6 @@ so the rounds of other calls get there in one hiccup. A winner is not sent its v
 
 That line does refuse calls when the nodes are starved for seconds. With four scenes and six busy loops on eight cores, echoes were 100 to 470 ms late, and one scene had 500 calls shed.
 A link then carries 64 KiB of large values in each round trip, which is less than the scene offers. Nodes cannot tell that from a slow link or an overload of their own, for which refusing is right.
+
+`TestKnownIssueNodesThatAreAllStarvedShedLargeValues` shows it on the simulated clock. Each node reads its links for 30 ms in every 300, in turn, and 54 to 57% of 2,000 calls a second get no decision.
+If all nodes pause *together*, none is shed, since many round trips fit into each turn. We tried no fix: a wider least window would make a slow link's queue as many times longer.
