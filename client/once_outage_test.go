@@ -117,3 +117,28 @@ func TestEndsTakeTurnsWhileTheyAreAnswered(t *testing.T) {
 		atMost(t, "the time of all ends", time.Since(began), 30*time.Second)
 	})
 }
+
+// Otherwise a surge's actions would run faster than their results are recorded.
+func TestTheWindowOfEndsGrowsWithTheirPace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count, takes = 20_000, 200 * time.Millisecond
+		var ends sync.WaitGroup
+		w, began := new(endWindow), time.Now()
+		for range count {
+			ends.Go(func() {
+				w.enter(t.Context(), endBytes)
+				time.Sleep(takes)
+				w.noteRecorded(endBytes)
+				w.leave(endBytes)
+			})
+		}
+		ends.Wait()
+		atMost(t, "the time of all ends, which is 16 s in the least window", time.Since(began), 3*time.Second)
+		time.Sleep(5 * time.Second)
+		soon, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if !w.enter(soon, endWindowBytes) || w.enter(soon, endBytes) {
+			t.Error("the window is not the least one again")
+		}
+	})
+}
