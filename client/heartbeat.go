@@ -28,6 +28,9 @@ const (
 type heartbeat struct {
 	id   string
 	open atomic.Int32 // beats
+	// claiming is how many of the numbers belong to calls that have no run yet. If all do, one beat at a time is enough. In an outage every
+	// client of a crowd has such a call, and their repeated beats would be ten times their calls.
+	claiming atomic.Int32
 
 	mu       sync.Mutex
 	last     uint64 // of the numbers
@@ -87,7 +90,8 @@ func (c *Client) beatIfDue() {
 		h.wakeBy(now.Add(dueIn))
 		return
 	}
-	if h.wakeBy(now.Add(gap)); h.open.Load() >= maxOpenBeats {
+	h.wakeBy(now.Add(gap))
+	if open := h.open.Load(); open >= maxOpenBeats || open > 0 && int(h.claiming.Load()) >= len(h.held) {
 		return
 	}
 	var numbers stream.Numbers

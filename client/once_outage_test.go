@@ -142,3 +142,20 @@ func TestTheWindowOfEndsGrowsWithTheirPace(t *testing.T) {
 		}
 	})
 }
+
+func TestACallThatHasNoRunYetSendsOneBeatAtATime(t *testing.T) {
+	var beats atomic.Int32
+	withAnswers(t, func(r *http.Request) (int, string) {
+		if strings.HasPrefix(r.URL.Path, stream.HeartbeatsPath) {
+			beats.Add(1)
+		}
+		time.Sleep(2 * time.Second)
+		return http.StatusServiceUnavailable, `{"type":"urn:verdict:problem:not-begun"}`
+	}, func(t *testing.T, c *Client) {
+		_, err := c.Once(t.Context(), "job", nil, func(context.Context, int) ([]byte, error) { return nil, nil }, WithLease(3*time.Second))
+		if !errors.Is(err, ErrUnavailable) {
+			t.Error(err)
+		}
+		atMost(t, "the beats in 10 s, with their hedges", int(beats.Load()), 25)
+	})
+}
