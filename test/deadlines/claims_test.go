@@ -103,5 +103,6 @@ func TestKnownIssueACrowdsClaimsAreLateAfterASurge(t *testing.T) {
 	if later.late.Load() > 0 {
 		broken = fmt.Errorf("from %v after the surge, %d of %d claims had no answer in time", settling, later.late.Load(), later.calls.Load())
 	}
-	known.Race(t, broken, known.AtMost("another client's proposals that were late", plain.late.Load(), plain.calls.Load()/10))
+	known.Race(t, broken, known.AtMost("claims that were late", later.late.Load(), later.calls.Load()*9/10),
+		known.AtMost("another client's proposals that were late", plain.late.Load(), plain.calls.Load()/10))
 }

@@ -4,6 +4,7 @@ package deadlines
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -73,8 +74,14 @@ func play(t *testing.T, report any, args ...string) (exit int) {
 // deadlines are those of single requests, whose share a ceiling can bound.
 var deadlines = []history.Promise{history.Progress, history.ImpairedProgress, history.Prompt, history.ProxyPrompt}
 
-// scene plays a workload with TLS and a core for each node. Only those deadlines may be missed, by at most so many requests in a hundred.
-func scene(t *testing.T, percent int, args ...string) {
+// symptoms are the deadlines that an issue breaks, each by at most so many requests in a hundred. journal/ceilings.md has the figures behind all ceilings here.
+type symptoms map[history.Promise]float64
+
+// strayPercent is the same for any other deadline. It allows for a pause of the machine that the recorder does not notice.
+const strayPercent = 0.5
+
+// scene plays a workload with TLS and a core for each node. Only deadlines may be missed.
+func scene(t *testing.T, excused symptoms, args ...string) {
 	var report chaos.Report
 	play(t, &report, slices.Concat([]string{"chaos", "--tls", "--pin", "--out", t.TempDir()}, args)...)
 	inexcusable := func(p history.Promise) bool { // a node that does not catch up is no symptom of these issues, but can be of a stall
@@ -88,10 +95,11 @@ func scene(t *testing.T, percent int, args ...string) {
 		f := report.Findings[p]
 		missed = append(missed, fmt.Sprintf("%d of %d (and %d in doubt) broke %q", f.Broken-f.InDoubt, f.Tested, f.InDoubt, p))
 	}
-	var worst int
+	var ceilings []known.Ceiling
 	for _, p := range deadlines {
 		if f := report.Findings[p]; f != nil && f.Tested >= 1000 { // a share of fewer says nothing
-			worst = max(worst, 100*(f.Broken-f.InDoubt)/f.Tested)
+			percent := float64(10_000*(f.Broken-f.InDoubt)/f.Tested) / 100
+			ceilings = append(ceilings, known.AtMost(fmt.Sprintf("the percentage that missed %q", p), percent, cmp.Or(excused[p], strayPercent)))
 		}
 	}
 	var broken error
@@ -101,22 +109,27 @@ func scene(t *testing.T, percent int, args ...string) {
 		known.Inconclusive(t, report.Doubts())
 	}
 	known.Note(t, "MARGIN", report.Margin())
-	known.Race(t, broken, known.AtMost("the percentage missed, of the worst kept deadline", worst, percent))
+	if len(ceilings) == 0 {
+		t.Fatalf("hardly any deadline was judged\n%s", &report)
+	}
+	known.Race(t, broken, ceilings[0], ceilings[1:]...)
 }
 
 func TestKnownIssueCallersInHTTP2AreLateAfterALongFreeze(t *testing.T) {
-	scene(t, 50, "testdata/freeze-20.json", "--clients", "http2,grpc,proxy", "--senders", "6")
+	scene(t, symptoms{history.Prompt: 3, history.ProxyPrompt: 3}, "testdata/freeze-20.json", "--clients", "http2,grpc,proxy", "--senders", "6")
 }
 
 func TestKnownIssueACrowdWaitsAfterAFreeze(t *testing.T) {
-	scene(t, 50, "testdata/freeze-8.json", "--clients", "all")
+	scene(t, symptoms{history.Progress: 10, history.Prompt: 10, history.ProxyPrompt: 10}, "testdata/freeze-8.json", "--clients", "all")
 }
 
 func TestKnownIssueSlowDisksCostAnswers(t *testing.T) {
-	scene(t, 15, "slow-disks")
+	scene(t, symptoms{history.ImpairedProgress: 3}, "slow-disks")
 }
 
-func TestKnownIssueANewNodeIsLateAsItStartsUnderThePeak(t *testing.T) { scene(t, 5, "peak-replace") }
+func TestKnownIssueANewNodeIsLateAsItStartsUnderThePeak(t *testing.T) {
+	scene(t, symptoms{history.Progress: 3, history.Prompt: 3}, "peak-replace")
+}
 
 func TestKnownIssueASurgeInHTTP1IsLate(t *testing.T) { deployedInHTTP1(t, "surge") }
 
@@ -136,17 +149,17 @@ func deployedInHTTP1(t *testing.T, scene ...string) *load.Report {
 	if report.Late > 0 {
 		late = fmt.Errorf("%d proposals were late for promise 4, and %d of them got no decision", report.Late, report.Failed)
 	}
-	known.Race(t, late, known.AtMost("late proposals", report.Late, report.Proposals.Count/2),
-		known.AtMost("seconds of backlog after an outage", report.Backlog, 14))
+	known.Race(t, late, known.AtMost("late proposals", report.Late, report.Proposals.Count/8),
+		known.AtMost("seconds of backlog after an outage", report.Backlog, 10))
 	return &report
 }
 
 func TestKnownIssueAnOverloadOfLargeValuesInBatchesIsRefusedLate(t *testing.T) {
-	t.Run("batches", func(t *testing.T) { largeOverload(t, "--http", "batch", "--rate", "2400") })
-	t.Run("single calls", func(t *testing.T) { largeOverload(t, "--http", "frames") })
+	t.Run("batches", func(t *testing.T) { largeOverload(t, 50, "--http", "batch", "--rate", "2400") })
+	t.Run("single calls", func(t *testing.T) { largeOverload(t, 75, "--http", "frames") })
 }
 
-func largeOverload(t *testing.T, callers ...string) {
+func largeOverload(t *testing.T, mostMissed int, callers ...string) {
 	// Its gigabytes go to memory, since on a disk they would slow every test beside it.
 	var room unix.Statfs_t
 	if err := unix.Statfs("/dev/shm", &room); err != nil || room.Bavail*uint64(room.Bsize) < 16<<30 {
@@ -166,5 +179,5 @@ func largeOverload(t *testing.T, callers ...string) {
 	if report.Retries > 0 {
 		broken = fmt.Errorf("%d attempts got neither an answer nor a prompt refusal, and %d slots were decided", report.Retries, report.Decisions)
 	}
-	known.Race(t, broken, known.AtMost("the percentage missed", 100*report.Missed.Count/report.Proposals.Count, 98))
+	known.Race(t, broken, known.AtMost("the percentage missed", 100*report.Missed.Count/report.Proposals.Count, mostMissed))
 }
