@@ -13,7 +13,7 @@ import (
 // The node's admission refuses single slots. A call that needs many of them, or several steps, would lose all its work to one refusal, and in an overload
 // every such call would, so the overload would outlast its cause. Such calls are therefore admitted whole, before anything is done for them.
 //
-// Each kind of call has a room. That shrinks by each call that is late or refused behind the node's lines, and grows by each other one that is served.
+// Each kind of call has a room. That shrinks by each call that is late while the node is busy or has lines, and grows by each other one that is served.
 // So in an overload it holds about as many as the nodes finish in lateAfter, however slow those are.
 
 type roomKind uint8
@@ -36,6 +36,8 @@ const (
 	smallClaim = 32
 	// leastSeats are always open, and one call may overfill them.
 	leastSeats = 4
+	// busySeats, or two calls, stay open for every two threads while the node is only busy. Its calls may then be late for a slow disk, or a group that has stopped.
+	busySeats = 128
 	// roomWait is how long a new call waits for room. Most of its time must be left for its work.
 	roomWait = 250 * time.Millisecond
 	// aheadWait is that for a withdrawal. Its refusal would hold up the results that its client has to record.
@@ -92,7 +94,7 @@ type seat struct {
 	given chan struct{} // while it waits
 	timer *time.Timer   // nil unless it is taken
 	since time.Time
-	late  bool
+	floor int // unless 0, it is late, and counts for a larger room only below that size
 }
 
 func (rs *rooms) seatFor(kind roomKind, weight int) *seat {
@@ -146,16 +148,19 @@ func (s *seat) look() {
 	case !busy && !lined:
 		s.stand()
 	default:
-		if lined && time.Since(s.since) >= lateAfter {
-			s.markLate()
+		if isOld := time.Since(s.since) >= lateAfter; isOld && lined {
+			s.markLate(leastSeats)
+		} else if isOld {
+			s.markLate(max(busySeats, 2*s.weight) * node.Scale())
 		}
 		s.timer.Reset(seatLook)
 	}
 }
 
-func (s *seat) markLate() {
-	if r := s.room; !s.late {
-		s.late, r.size = true, max(min(r.size, r.used)-s.weight, leastSeats)
+// markLate takes the call's weight off its room, but not below a floor.
+func (s *seat) markLate(floor int) {
+	if r := s.room; s.floor == 0 {
+		s.floor, r.size = floor, max(min(r.size, r.used)-s.weight, min(floor, r.size))
 	}
 }
 
@@ -188,8 +193,8 @@ func (s *seat) end(outcome node.Outcome) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if outcome == node.Overloaded && s.timer != nil && r.lined() {
-		s.markLate()
-	} else if outcome != node.Overloaded && outcome != node.Unavailable && !s.late {
+		s.markLate(leastSeats)
+	} else if outcome != node.Overloaded && outcome != node.Unavailable && (s.floor == 0 || r.size < s.floor) {
 		r.size = min(r.size+s.weight, r.most)
 	}
 	s.stand()

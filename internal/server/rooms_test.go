@@ -62,14 +62,18 @@ func serveAll(t *testing.T, rs *rooms, lasting time.Duration) int {
 	return len(seats)
 }
 
-func TestARoomShrinksOnlyByCallsThatAreLateBehindALineAndOpensAgain(t *testing.T) {
+func TestARoomShrinksByLateCallsInAnOverloadAndOpensAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var lined atomic.Bool
-		rs := newRooms(signs{busy: func() bool { return true }, lined: lined.Load})
+		var busy, lined atomic.Bool
+		rs := newRooms(signs{busy.Load, lined.Load})
 		serveAll(t, rs, time.Second) // as on slow disks
-		lined.Store(true)
+		busy.Store(true)
 		if serveAll(t, rs, lateAfter/2); serveAll(t, rs, time.Second) != 1000 {
-			t.Error("the room has shrunk by calls that met no line, or were prompt")
+			t.Error("the room has shrunk by calls that only waited, or were prompt")
+		}
+		lined.Store(true)
+		if got := serveAll(t, rs, time.Second); got != busySeats*node.Scale() {
+			t.Errorf("%d calls have got in after all were late at a busy node", got)
 		}
 		if got := serveAll(t, rs, time.Millisecond); got != leastSeats {
 			t.Errorf("%d calls have got in after all were late", got)

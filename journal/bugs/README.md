@@ -587,3 +587,6 @@ Found in release 0.2.0:
 - [New claims waited behind the backlog of a surge](new-claims-waited-behind-a-surge.md)
 - [Calls of many steps stayed overloaded on slow nodes](calls-of-many-steps-stayed-overloaded.md)
 - [A crowd's repeats buried the survivors of a freeze](a-crowds-repeats-buried-the-survivors.md)
+- [Appends to many chains stayed overloaded](appends-to-many-chains-stayed-overloaded.md)
+- [Results piled up in a surge of `once`](results-piled-up-in-a-surge.md)
+- [The beats of calls without a run buried the nodes](beats-of-waiting-calls-buried-the-nodes.md)

@@ -31,7 +31,8 @@ The first row also measured each capacity with fewer callers, so as not to overl
 
 - *Withdrawals should yield to new calls, since nobody waits for them.* They share a lane with the ends of runs, so each refusal of one held up results. They now wait in front, and for up to a second.
 - *A room can follow the pace of its calls while the cores are full.* Not built. Slow disks or a stopped group on a busy node would have closed it. A line that moves is the one sign that neither gives.
+- *That sign is enough.* It was not [on real nodes](appends-to-many-chains-stayed-overloaded.md), so full cores now shrink a room too, though less far.
 
-**Tests.** `simulate --overload`, whose seeds take the seven kinds in turn; `TestARoomShrinksOnlyByCallsThatAreLateBehindALineAndOpensAgain`, `TestARunThatGetsNoRoomIsNotLeftInDoubt` and `TestRequestsPauseForLongerWhileANodeShedsThemAll`.
+**Tests.** `simulate --overload`, whose seeds take the seven kinds in turn; `TestARoomShrinksByLateCallsInAnOverloadAndOpensAgain`, `TestARunThatGetsNoRoomIsNotLeftInDoubt` and `TestRequestsPauseForLongerWhileANodeShedsThemAll`.
 
 **Cost.** A lock and a timer for each such call. A client notices the end of a total overload up to 600 ms later.
