@@ -350,3 +350,17 @@ func TestCallersWhoBeginTogetherAndWaitForEachAnswerDoNotStarveEachOther(t *test
 		calls.Wait()
 	})
 }
+
+func TestARequestThatWasShedIsNotInFlightAtItsDeadline(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.asRequests()
+		s.set(behaviour{refusal: stream.Overloaded, lag: 250 * time.Millisecond})
+		calls := s.offer(1, time.Second, 2*time.Second)
+		time.Sleep(400 * time.Millisecond)
+		s.tallies()
+		calls.Wait()
+		for _, node := range s.tallies() {
+			atMost(t, "tries in the last 600 ms", node.refused-node.pings, 0)
+		}
+	})
+}

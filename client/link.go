@@ -26,6 +26,8 @@ const (
 	answersPerShed = 32
 	// longestShedPause is between two requests to a node that sheds them all. Unlike a proposal, one costs nearly as much to refuse as to serve.
 	longestShedPause = 4 * retryInterval
+	// lastTry is about how long an overloaded node takes to serve or refuse a request.
+	lastTry = 700 * time.Millisecond
 
 	// batchedCalls in flight are enough to leave a gap between writes.
 	batchedCalls = 16
@@ -154,7 +156,9 @@ func (l *link) drain(now time.Time) {
 		a := l.queue.take(now, l.lateAfter)
 		call := a.call
 		// A better replica may have come back while the call queued.
-		call.forget(a)
+		if call.forget(a); l.isTooLateFor(call, now) {
+			continue
+		}
 		if better, direct := call.choose(nil); better != nil && better != l && better.healthy() && !better.isRationed() {
 			call.try(better, direct)
 			continue
@@ -163,6 +167,12 @@ func (l *link) drain(now time.Time) {
 		l.send(a)
 	}
 	l.sound()
+}
+
+// isTooLateFor reports whether a request that has been shed had better wait for its deadline than be sent again. It would be in flight
+// then, and so in doubt. The begin of a run would have to be withdrawn, and such withdrawals can keep the nodes overloaded.
+func (l *link) isTooLateFor(call *call, now time.Time) bool {
+	return l.client.kind == requestLane && errors.Is(call.cause, ErrOverloaded) && !call.deadline.IsZero() && call.deadline.Sub(now) < lastTry
 }
 
 func (l *link) send(a *attempt) {
@@ -268,7 +278,7 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 		// would need an extra round of Paxos.
 		call.sent, call.cause = true, overloaded(reply)
 		l.queue.noteShed(call, now)
-		if call.forget(a); call.inFlight() == 0 {
+		if call.forget(a); call.inFlight() == 0 && !l.isTooLateFor(call, now) {
 			call.try(call.spread(l), a.direct)
 		}
 	case !a.immediate:

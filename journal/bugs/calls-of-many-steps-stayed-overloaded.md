@@ -27,6 +27,10 @@ A hundred callers of large claims got no answer at all in 2 s, which is the six 
 
 The first row also measured each capacity with fewer callers, so as not to overload the nodes by that. Those are by the bounds for proposals. The simulator gives the other kinds 4 s more, since withdrawals take about that long, and asks for no missed call and a p99 of 1.5 s at most.
 
+A later seed showed that withdrawals could still keep the nodes full: 11 s after a surge they took all the time, and the begins that they kept waiting added more. Most came from two kinds of doubt that were left.
+A client sent a shed begin again just before its deadline, and a begin whose *reads* were shed got a plain `429`. Without the first that seed was normal 9 s after the surge, and without both after 4 s.
+So a request that was shed is not sent again in its last 700 ms (`TestARequestThatWasShedIsNotInFlightAtItsDeadline`).
+
 **What failed.**
 
 - *Withdrawals should yield to new calls, since nobody waits for them.* They share a lane with the ends of runs, so each refusal of one held up results. They now wait in front, and for up to a second.
