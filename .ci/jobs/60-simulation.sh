@@ -15,6 +15,8 @@ go build -o "$out/simulate" ./cmd/simulate
 "$out/simulate" --seeds 400 --dir "$out" --plant internal/lab/sim/testdata/draws/one-way-cuts.diff
 # Nor is this: it has most seeds regroup, which hardly any other does.
 "$out/simulate" --seeds 120 --dir "$out" --plant internal/lab/sim/testdata/draws/regrouping.diff
+# Nor this: rivals race on slow disks, across a cut link or with a distant node.
+"$out/simulate" --seeds 20 --dir "$out" --plant internal/lab/sim/testdata/draws/duels.diff
 
 # Some bugs take a thousand seeds to find. So the seed that last found one is tried first, and then all in order.
 export lucky=${XDG_CACHE_HOME:-$HOME/.cache}/verdict-ci/seeds

@@ -4,6 +4,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 
 - [A cursor from a fast clock passed for complete](a-cursor-from-a-fast-clock-was-complete.md)
 - [A long rule beneath a short one protected nothing](a-long-rule-protected-nothing.md)
+- [Rivals duelled on slow disks, across a cut or a long link](rivals-duelled-on-slow-disks.md)
 - [A rule's first watermark trusted two clocks](a-first-watermark-trusted-two-clocks.md)
 - [A client never asked a starved node, though only that could answer](a-client-never-asked-a-starved-node.md)
 - [Busy programs starved a checkpoint, and commits waited for it](busy-programs-starved-a-checkpoint.md)

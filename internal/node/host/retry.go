@@ -46,6 +46,7 @@ type openSlot struct {
 	parked      []parked
 	pin         *pin          // set once one is parked: the replica keeps no record for it, and would refuse it if the store's had left memory
 	rejectedFor paxos.Ballot  // the highest that a rejection has named
+	yieldsUntil time.Time     // to a round that it cannot hear: see isUnheardRival
 	timed       time.Duration // when its round began, if the host's phaseTimer times that
 	closed      bool
 	behindRun   bool // requests were parked because the slot was in its run, and no look has followed
@@ -168,7 +169,9 @@ func (g *group) look(out *mesh.Batch, slot string, s *openSlot, now time.Time) {
 		g.giveWay(out, s, now)
 	case needsBallot && g.rivalAtWork(slot):
 		r := g.rival(slot)
-		if left := g.lasts(slot, r) - now.Sub(r.heard); left > 0 { // it is not, once this replica only stands back
+		if left := s.yieldsUntil.Sub(now); left > 0 {
+			rivalLasts = left
+		} else if left := g.lasts(slot, r) - now.Sub(r.heard); left > 0 { // it is not, once this replica only stands back
 			rivalLasts = left
 		}
 	case len(s.parked) > 0:

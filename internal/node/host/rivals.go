@@ -116,11 +116,26 @@ func (g *group) noteRival(out *mesh.Batch, m *replica.Message) {
 		g.rivals.rounds.Delete(m.Slot)
 	case replica.Reject:
 		if s := g.open.Get(m.Slot); s != nil && s.rejectedFor.Less(m.Other) {
+			now := time.Now()
+			if g.isUnheardRival(s, m.Other, now) {
+				s.yieldsUntil = now.Add(min(4*g.node.replicas.ballotCost()+2*g.node.Links.RoundTrip(m.From), RoundLasts))
+			}
 			s.rejectedFor = m.Other
-			g.planLook(s, time.Now().Add(g.afterRejection(m.Slot, s)))
+			g.planLook(s, now.Add(g.afterRejection(m.Slot, s)))
 		}
 	case replica.Promise, replica.Accepted, replica.Query, replica.NoVote, replica.HasVote, replica.Pull, replica.Page, replica.Lack:
 	}
+}
+
+// isUnheardRival reports whether a ballot that a rejection names is that of a live round, across a link that has failed. It is
+// live if it came after this replica's: it then overtakes that later than a round trip, or follows an earlier rival's.
+// Such a round is left both its phases, of two flushes each.
+func (g *group) isUnheardRival(s *openSlot, ballot paxos.Ballot, now time.Time) bool {
+	owner := g.replica.Holder(ballot.Seat)
+	if ballot.Round >= paxos.SealRound || !g.rival(s.slot).ballot.Less(ballot) || !g.node.replicas.isLate(owner) {
+		return false
+	}
+	return s.rejectedFor != paxos.Ballot{} || now.Sub(s.began) > g.node.replicas.ballotCost()/2
 }
 
 // afterRejection returns how soon to look at a slot whose round has been preempted. The rival may be alive though
@@ -137,7 +152,9 @@ func (g *group) afterRejection(slot string, s *openSlot) time.Duration {
 // ballot is below one that has preempted this replica's: it has been preempted too.
 func (g *group) rivalAtWork(slot string) bool {
 	r := g.rival(slot)
-	if s := g.open.Get(slot); r.heard.IsZero() || s != nil && r.ballot.Less(s.rejectedFor) {
+	if s := g.open.Get(slot); s != nil && !s.yieldsUntil.IsZero() && time.Now().Before(s.yieldsUntil) {
+		return true
+	} else if r.heard.IsZero() || s != nil && r.ballot.Less(s.rejectedFor) {
 		return false
 	}
 	silence := time.Since(r.heard)
@@ -145,7 +162,13 @@ func (g *group) rivalAtWork(slot string) bool {
 		return silence < lasts && !g.node.Links.BrokeWithin(r.node, silence)
 	}
 	inTime := !g.node.IsTooFar(r.node) && !g.overrules(r)
-	return inTime && silence < RoundLasts && g.linkIsSound(r.node, silence) || g.node.Up(r.node) && g.standsBack(silence)
+	return inTime && silence < RoundLasts && g.linkIsSound(r.node, silence) || g.node.Up(r.node) && g.standsBack(silence, r.ballot.Round > 1 || !g.onlyReads(slot))
+}
+
+// onlyReads reports whether requests wait for the slot, and none is a proposal.
+func (g *group) onlyReads(slot string) bool {
+	s := g.open.Get(slot)
+	return s != nil && len(s.parked) == 0 && !g.proposes(slot)
 }
 
 // linkIsSound reports whether a node is not late, and its connection has held for a while.
@@ -157,13 +180,14 @@ func (g *group) linkIsSound(node uint32, while time.Duration) bool {
 // sound links to no majority. Its own links are then the likeliest reason why a rival seems unwell, and a ballot from here
 // would preempt a round that can end for one that cannot.
 // It waits longer than a replica with sound links would, so that such a replica goes first.
-func (g *group) standsBack(waited time.Duration) bool {
+// Where a duel threatens, a link that is too long is not sound either. A read that meets a first round begins none.
+func (g *group) standsBack(waited time.Duration, duel bool) bool {
 	if waited >= RoundLasts+mesh.Patience {
 		return false
 	}
 	epoch, sound := g.replica.Epoch(), 0
 	for _, incarnation := range epoch[:epoch.Size()] {
-		if incarnation.Holder == g.node.ID || g.linkIsSound(incarnation.Holder, RoundLasts) {
+		if incarnation.Holder == g.node.ID || g.linkIsSound(incarnation.Holder, RoundLasts) && !(duel && g.node.IsTooFar(incarnation.Holder)) {
 			sound++
 		}
 	}
