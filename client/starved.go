@@ -43,8 +43,14 @@ func (l *link) keepsRefusing() bool {
 	return !l.refusingSince.IsZero() && time.Since(l.refusingSince) >= time.Second
 }
 
-// sparesStarved reports whether the call leaves starved nodes alone. It does unless it has found no other way.
+// sparesStarved reports whether the call leaves starved nodes alone. It does unless it has found no other way,
+// or every replica is called starved, which only stale words can add up to.
 func (call *call) sparesStarved(replicas []*link) bool {
-	return len(call.client.starved) > 0 &&
-		(!call.stranded || slices.ContainsFunc(replicas, func(l *link) bool { return l.responds() && !l.keepsRefusing() && !l.isStarved() }))
+	return len(call.client.starved) > 0 && slices.ContainsFunc(replicas, func(l *link) bool {
+		return (!call.stranded || l.takesCalls()) && !l.isStarved()
+	})
 }
+
+func (l *link) takesCalls() bool { return l.responds() && !l.keepsRefusing() }
+
+func (l *link) isShortOfTime() bool { return l.aside || l.isStarved() }

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/transport/stream"
@@ -96,4 +98,46 @@ func TestTwoFrozenNodesStaySuspectsWhileAThirdIsAside(t *testing.T) {
 		calls.Wait()
 		atMost(t, "the longest wait", calls.longest, 2*minHedgeDelay)
 	})
+}
+
+// ownSet returns the addresses of the nodes that share groups with node 0, and the numbers of all the others.
+func (s *simulation) ownSet() (addresses []string, outsiders []int) {
+	first := s.layout.Nodes[0].ID
+	for i, node := range s.layout.Nodes {
+		if node.ID == first || slices.Contains(s.layout.Neighbours(first), node.ID) {
+			addresses = append(addresses, node.Address)
+		} else {
+			outsiders = append(outsiders, i)
+		}
+	}
+	return addresses, outsiders
+}
+
+// A node without a seat could only pass each call on to the same replicas, and would hedge it too.
+func TestCallsForASetThatIsShortOfTimeGoThroughNoOtherNode(t *testing.T) {
+	for name, starved := range map[string]int{"all are called starved": 5, "the one that is not has stepped aside": 4} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := simulate(t, 10)
+				s.offer(1000, time.Second, forever).Wait()
+				set, outsiders := s.ownSet()
+				s.saysStarved(outsiders[0], set[len(set)-starved:]...)
+				s.nodes[0].conn.replies <- stream.Notice(true, s.layout.Version)
+				synctest.Wait()
+				s.tallies()
+				calls := s.offer(1000, 2*time.Second, forever)
+				calls.Wait()
+				tallies, relayed := s.tallies(), 0
+				for _, i := range outsiders {
+					for _, slot := range tallies[i].served {
+						if _, seated := s.layout.SeatOf(s.layout.GroupOf(slot), s.layout.Nodes[i].ID); !seated {
+							relayed++
+						}
+					}
+				}
+				atMost(t, "calls that were passed on", relayed, 0)
+				atMost(t, "the longest wait", calls.longest, 2*minHedgeDelay)
+			})
+		})
+	}
 }

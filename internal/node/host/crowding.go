@@ -48,3 +48,6 @@ func (c *crowding) update(cfg *Config, cores int, hasReason bool, now time.Time)
 		c.lookedAt, c.idle, c.stolen, c.all, c.used = now, idle, stolen, all, used
 	}
 }
+
+// excuses reports whether a node's mean wait is only its machine's hiccups, since it is short and the cores have time to spare.
+func (c *crowding) excuses(waits time.Duration) bool { return c.spans == 0 && waits < nap }

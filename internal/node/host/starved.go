@@ -7,7 +7,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
-// A node is starved if it keeps waiting for its processor while others of its groups are down or aside, so that the majorities need its vote.
+// A node is starved if it keeps waiting for its processor while others of its groups are down, so that the majorities need its vote.
 // Every decision then waits for it. A vote in a run takes a fraction of what a home, a comparison or a handshake takes, so the node
 // steps aside although it cannot be spared, and only votes:
 //
@@ -61,7 +61,7 @@ func (s *starvation) update(h *host, isSlow bool, own health, now time.Time) boo
 func (h *host) starves(isSlow bool, own health) bool {
 	waitsLong := own.waits >= slowFrom
 	standsStill := (waitsLong || own.crowded) && own.paused >= pausesFrom
-	return (isSlow || standsStill) && h.node.Map().Level >= topology.StarvedLevel && h.isNeeded() && h.hasHomes(func(home health) bool {
+	return (isSlow || standsStill) && h.node.Map().Level >= topology.StarvedLevel && h.isNeeded(h.isAbsent) && h.hasHomes(func(home health) bool {
 		switch {
 		case own.crowded && !home.crowded && home.waits <= own.waits:
 			return true
@@ -83,22 +83,24 @@ func (s *starvation) lasts(h *host, own health, now time.Time) bool {
 		return false
 	}
 	quiet := now.Sub(s.slowAt)
-	return quiet < starvedLasts || quiet < starvedAtMost && h.isNeeded() && h.hasHomes(func(home health) bool { return home.condition == prompt })
+	return quiet < starvedLasts || quiet < starvedAtMost && h.isNeeded(h.isShunned) && h.hasHomes(func(home health) bool { return home.condition == prompt })
 }
 
-// isNeeded reports whether a group of the node's has a voter that is out of reach or aside, and cannot do without this one too. While
-// all take calls, many slow ones are rather a plain overload, in which each has to carry its share.
-func (h *host) isNeeded() bool {
+// isNeeded reports whether a group of the node's lacks a node, and cannot do without this one too. While all vote, many slow ones
+// are rather a plain overload, in which each has to carry its share. So one that is only aside keeps a node starved, but makes none so.
+func (h *host) isNeeded(lacks func(node uint32) bool) bool {
 	isWhole := func(seats []topology.Seat) bool {
-		return !slices.ContainsFunc(seats, func(s topology.Seat) bool { return h.isShunned(s.Node) })
+		return !slices.ContainsFunc(seats, func(s topology.Seat) bool { return lacks(s.Node) })
 	}
 	return !h.inEveryGroup(isWhole) && !h.canBeSpared(health{condition: prompt, paused: anyPauses})
 }
 
 // isShunned reports whether a node is another one, which all callers pass by.
 func (h *host) isShunned(id uint32) bool {
-	return id != h.node.ID && (!h.isOtherVoter(id) || h.node.replicas.IsAside(id))
+	return h.isAbsent(id) || id != h.node.ID && h.node.replicas.IsAside(id)
 }
+
+func (h *host) isAbsent(id uint32) bool { return id != h.node.ID && !h.isOtherVoter(id) }
 
 // hasHomes reports whether each of the node's groups has another voter that takes calls, and is good enough. Distance counts as waiting, so
 // that a little lateness does not send a region's calls to another. Suspicion does not count, since this node reads its echoes late.
@@ -125,13 +127,14 @@ func (rs *Replicas) IsStarved(id uint32) bool {
 	return h != nil && h.starved.Load()
 }
 
-// starvedOthers is the other nodes that are starved, kept in the forms in which each call needs them.
+// starvedOthers is the neighbours that are starved, kept in the forms in which each call needs them. A client hears from a node only
+// when it calls that, so the word of many outsiders would long outlast the truth.
 type starvedOthers struct {
 	ids       []uint32
 	addresses []string
 }
 
-// StarvedAddresses returns those of the other nodes that are starved, or nil. The pointer changes only when they do.
+// StarvedAddresses returns those of the neighbours that are starved, or nil. The pointer changes only when they do.
 // A node without a store names none, since only a host keeps the list up to date.
 func (rs *Replicas) StarvedAddresses() *[]string {
 	if others := rs.node.starvedOthers.Load(); others != nil && rs.host.Load() != nil {
@@ -144,7 +147,7 @@ func (rs *Replicas) StarvedAddresses() *[]string {
 func (n *machine) listStarved() {
 	var ids []uint32
 	for id := range *n.conditions.said.Load() {
-		if n.replicas.IsStarved(id) {
+		if n.replicas.IsStarved(id) && slices.Contains(n.Neighbours(), id) {
 			ids = append(ids, id)
 		}
 	}

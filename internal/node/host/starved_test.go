@@ -53,15 +53,47 @@ func TestIdleCoresTellASoundNodeFromOneThatIsAsLate(t *testing.T) {
 	for crowded, want := range map[bool]bool{false: true, true: false} {
 		g, b, c := loneVoter(t)
 		g.hear(t, b, health{condition: strained, waits: 4 * time.Millisecond, crowded: crowded})
-		g.hear(t, c, health{condition: aside}) // it has just returned
+		g.kill(c)
 		s, now := new(starvation), time.Now()
 		if s.update(g.host, true, own, now) != want {
 			t.Errorf("beside a node with crowded=%t, it is starved: %t", crowded, !want)
 		}
+		g.fakeLinks().up = func(uint32) bool { return true }
 		g.hear(t, c, health{condition: strained, crowded: true, waits: own.waits})
 		if s.update(g.host, false, health{crowded: true}, now.Add(2*starvedAtMost)) != want {
 			t.Errorf("beside a node with crowded=%t, it stays starved while it looks prompt: %t", crowded, !want)
 		}
+	}
+}
+
+// A zone that returns shakes hands with a whole crowd while it copies. If each node that is then late left its calls to the others, the last would have them all.
+func TestWhileEveryReplicaVotesANodeStaysStarvedButDoesNotBecomeSo(t *testing.T) {
+	g, _, c := loneVoter(t)
+	own, now := health{waits: 20 * time.Millisecond, crowded: true}, time.Now()
+	g.kill(c)
+	var early starvation
+	if !early.update(g.host, true, own, now) {
+		t.Fatal("it is not starved")
+	}
+	g.fakeLinks().up = func(uint32) bool { return true }
+	g.hear(t, c, health{condition: aside})
+	if !early.update(g.host, false, health{}, now.Add(2*starvedLasts)) {
+		t.Error("it comes back while the returned node still copies")
+	}
+	if new(starvation).update(g.host, true, own, now) {
+		t.Error("it becomes starved")
+	}
+}
+
+// Each of the many outsiders that a client calls would go on saying so until the client's next call there.
+func TestOnlyItsNeighboursTellClientsThatANodeIsStarved(t *testing.T) {
+	g, _, _ := loneVoter(t)
+	const outsider = 99
+	if _, err := g.node.hearCondition(health{condition: aside, starved: true}.encode(outsider, topology.Level)); err != nil {
+		t.Fatal(err)
+	}
+	if g.node.listStarved(); g.node.replicas.StarvedAddresses() != nil {
+		t.Error("clients are told of an outsider")
 	}
 }
 
@@ -84,6 +116,9 @@ func TestANodeIsCrowdedOnlyIfOthersFillItsCores(t *testing.T) {
 		}
 		if cores.spans > 0 != c.want {
 			t.Errorf("with %s it is crowded: %t", name, !c.want)
+		}
+		if cores.excuses(slowFrom) == c.want || cores.excuses(nap) {
+			t.Errorf("with %s, short waits are hiccups: %t, and long ones: %t", name, cores.excuses(slowFrom), cores.excuses(nap))
 		}
 	}
 }
