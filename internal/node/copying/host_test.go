@@ -21,6 +21,7 @@ type fakeLinks struct {
 	mesh.FailureDetector
 	up          func(uint32) bool
 	brokeWithin func(uint32, time.Duration) bool
+	load        peer.Load
 }
 
 func (f *fakeLinks) Up(id uint32) bool                               { return f.up(id) }
@@ -28,7 +29,7 @@ func (f *fakeLinks) Process(uint32) uint64                           { return 1 
 func (f *fakeLinks) BrokeWithin(id uint32, while time.Duration) bool { return f.brokeWithin(id, while) }
 func (f *fakeLinks) RoundTrip(uint32) time.Duration                  { return 0 }
 func (f *fakeLinks) Suspects(uint32, time.Duration) bool             { return false }
-func (f *fakeLinks) Load(uint32) peer.Load                           { return peer.Load{} }
+func (f *fakeLinks) Load(uint32) peer.Load                           { return f.load }
 func (f *fakeLinks) BulkReceived(uint32) int64                       { return 0 }
 func (f *fakeLinks) Underway(uint32, time.Time, time.Duration) bool  { return false }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node/mesh"
 )
 
 func (g *Group) differsFrom(seat paxos.Seat) {
@@ -42,6 +43,24 @@ func TestAFetchThatEarnsATurnWaitsForNoOtherGroup(t *testing.T) {
 		}
 		if g.differsFrom(b); (g.seats[b].fetch != nil) != turn {
 			t.Errorf("with turn=%t and no credit, it fetches: %t", turn, !turn)
+		}
+	}
+}
+
+func TestAFetchThatEarnsATurnWaitsForQueuesOnlyForAMoment(t *testing.T) {
+	for _, turn := range []bool{false, true} {
+		g, b, c := loneVoter(t)
+		g.seats[b].synced.reached, g.fakeLinks().load.Delay = time.Now(), 4*mesh.QueueDelay
+		if turn {
+			g.replica.NextTurn(c, true)
+			g.replica.BeginFlush()
+			g.replica.EndFlush()
+		}
+		if g.differsFrom(b); g.seats[b].fetch != nil {
+			t.Errorf("with turn=%t it fetches at once", turn)
+		}
+		if g.fetchNext(time.Now().Add(mesh.Patience)); (g.seats[b].fetch != nil) != turn {
+			t.Errorf("with turn=%t and queues that last, it fetches: %t", turn, !turn)
 		}
 	}
 }

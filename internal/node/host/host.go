@@ -157,17 +157,18 @@ type host struct {
 	diskID  replica.DiskID
 	stamps  *stampBook
 	// disproved is what another node has proved of the disk, if that is why the store was opened again.
-	disproved string
-	began     time.Time               // when the store began to open
-	groups    []atomic.Pointer[group] // by group id
-	flusher   *flusher
-	runs      openRuns
-	phases    phaseTimer
-	aside     atomic.Bool // see aside.go
-	starved   atomic.Bool // see starved.go
-	deferred  deferred
-	repair    *copying.Repair
-	probe     diskProbe
+	disproved      string
+	began          time.Time               // when the store began to open
+	groups         []atomic.Pointer[group] // by group id
+	flusher        *flusher
+	runs           openRuns
+	phases         phaseTimer
+	aside          atomic.Bool // see aside.go
+	starved        atomic.Bool // see starved.go
+	acutelyStarved atomic.Bool
+	deferred       deferred
+	repair         *copying.Repair
+	probe          diskProbe
 	// records reads the disk for callers, and pages for copying. They are separate so that neither queues behind
 	// the other.
 	records, pages *reading.Pool

@@ -13,7 +13,7 @@ import (
 //
 //   - The sound survivors pass it over at once, together with the dead (standins.go). One of them is enough.
 //   - It copies slowly, and is copied only if no other will do (package copying).
-//   - It shakes few hands (package edge), and the other nodes tell their Go clients not to dial it.
+//   - It shakes few hands for as long as it is still slow (package edge), and the other nodes tell their Go clients not to dial it.
 //
 // Relieved of that work it may look well, so that is no reason to come back soon. journal/a-slow-node-only-votes.md has the measurements.
 
@@ -36,6 +36,7 @@ const (
 type starvation struct {
 	peak       time.Duration // of its waits, or 0 if it is not starved
 	slowAt, at time.Time
+	shortAt    time.Time     // as slowAt, but for the memory of its pauses
 	unsound    time.Duration // see unsoundFor
 }
 
@@ -53,9 +54,14 @@ func (s *starvation) update(h *host, isSlow bool, own health, now time.Time) boo
 		*s = starvation{peak: max(own.waits, slowFrom), slowAt: now}
 		h.node.Log.Info("this node keeps waiting for its processor and its vote is needed, so it only votes", "waits", own.waits, "crowded", own.crowded)
 	}
-	s.at = now
+	if s.at = now; isSlow || own.crowded || own.waits >= slowFrom {
+		s.shortAt = now
+	}
 	return s.peak > 0
 }
+
+// isAcute reports whether the node is starved, and has just been slow or crowded.
+func (s *starvation) isAcute(now time.Time) bool { return s.peak > 0 && now.Sub(s.shortAt) < slowLasts }
 
 // starves reports whether a node that is not starved becomes so.
 func (h *host) starves(isSlow bool, own health) bool {
@@ -125,6 +131,12 @@ func (rs *Replicas) IsStarved(id uint32) bool {
 	}
 	h := rs.host.Load()
 	return h != nil && h.starved.Load()
+}
+
+// IsAcutelyStarved reports whether this node is starved, and has no time for handshakes. Callers that know no other node wait for those.
+func (rs *Replicas) IsAcutelyStarved() bool {
+	h := rs.host.Load()
+	return h != nil && h.acutelyStarved.Load()
 }
 
 // starvedOthers is the neighbours that are starved, kept in the forms in which each call needs them. A client hears from a node only

@@ -185,6 +185,23 @@ func TestAStarvedNodeThatLooksWellComesBackOnlyWithAReason(t *testing.T) {
 	}
 }
 
+func TestAStarvedNodeShakesHandsAgainAsSoonAsItIsWell(t *testing.T) {
+	g, _, c := loneVoter(t)
+	g.kill(c)
+	var s starvation
+	now := time.Now()
+	if s.update(g.host, true, health{waits: nap}, now); !s.isAcute(now) {
+		t.Error("it shakes all hands while it is slow")
+	}
+	now = now.Add(slowLasts)
+	if starved := s.update(g.host, false, health{paused: time.Second}, now); !starved || s.isAcute(now) {
+		t.Errorf("once it is well it is starved: %t, and keeps callers waiting: %t", starved, s.isAcute(now))
+	}
+	if s.update(g.host, false, health{crowded: true}, now); !s.isAcute(now) {
+		t.Error("it shakes all hands while it is crowded")
+	}
+}
+
 func TestAColdNodeCanLeaveTheVotesToAStarvedOneButNotTheCalls(t *testing.T) {
 	g, b, c := loneVoter(t)
 	cold, starved := health{condition: strained, starved: true}, health{condition: aside, starved: true}
