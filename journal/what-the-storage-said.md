@@ -44,3 +44,14 @@ Its own backups go on in the same folder. Their key is not known, so the first r
 
 A folder, 180 MB in 53,000 slots, three nodes and the command on three shared cores, three runs of each in turn. A backup took 1.11 to 1.14 s with 0.4.0, and 0.63 to 1.16 s with these changes.
 Its restore took 1.75 to 2.02 s, and 1.43 to 2.05 s. That shows no cost. Buckets were not timed.
+
+After the later fixes, among them [a note before each load](bugs/interrupted-restore-met-damage.md), it was timed again: 255 MB in 154,000 slots and 20 groups, five nodes and the command on twelve cores, in turn. Both releases restored the same backup of 0.4.0.
+
+| seconds | 0.4.0 | now |
+|---|---|---|
+| backup of a cluster of 0.4.0 | 1.77, 1.78, 1.72 | 1.76, 1.73, 1.74 |
+| restore | 3.09, 2.92, 2.89 | 3.13, 2.93, 3.05 |
+| the same restore, in an earlier and noisier series | 3.07, 3.49, 4.23 | 3.28, 4.09 |
+| import of the 150,000 small slots, in that series | 15.3, 16.2 | 15.8, 15.4 |
+
+So a restore takes about 2% longer, which is within the spread. That series ran out of time before its third runs. A backup with claims, whose [restore reads more](bugs/restore-had-a-part-of-a-claim.md), was not timed.

@@ -66,7 +66,10 @@ func (w *world) watchClaims(ctx context.Context) (shown func() (slots []string, 
 	query, ended := client.WatchQuery{Prefix: "claimed/"}, make(chan struct{})
 	watch := func(patience time.Duration, untilComplete bool) (complete bool) {
 		w.through(patience, w.members(), func(ctx context.Context, c *client.Client) {
-			for e := range c.Watch(ctx, query) {
+			for e, err := range c.Watch(ctx, query) {
+				if !w.judge(history.WellFormed, err == nil || ctx.Err() != nil, "", "the feed of the claims fails: %v", err) {
+					<-ctx.Done()
+				}
 				slots, query.Cursor = append(slots, e.Slot), cmp.Or(e.Cursor, query.Cursor)
 				if complete = !e.Complete.IsZero(); complete && untilComplete {
 					return
