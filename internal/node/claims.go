@@ -61,9 +61,12 @@ func (n *Node) withHolders(ctx context.Context, after string, page []replica.Ent
 	return whole, nil
 }
 
+// firstIndex turns the slot of a name's holder into that of its first intent.
+const firstIndex = "00000000"
+
 // IsVoidedHolder reports whether a sealed slot and a value are what [Node.WithHolders] adds to an export.
 func (n *Node) IsVoidedHolder(ctx context.Context, slot, value string) (bool, error) {
-	firstIntent := slot + "00000000"
+	firstIntent := slot + firstIndex
 	missing, err := claim.MissingHolders(n.ClaimSlots(ctx, func() {}), "", []string{firstIntent}, true)
 	return missing[firstIntent] == chain.Op{Slot: slot, Value: value}, err
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -282,12 +283,26 @@ func TestACursorDoesNotPassAnIntentThatMayYetWin(t *testing.T) {
 	t.Parallel()
 	a, b, _ := startCluster(t)
 	_, cursor := b.poll("day/", "", `"complete"`)
-	a.importSlots("day/1\x1fc00000000", sharedFate("0")+"A")
+	key := node.ClaimKey(a.get("/v1/claims/x").Header.Get("Verdict-Cluster"))
+	intent, _ := json.Marshal([]map[string]string{{"slot": "day/1\x1fc00000000", "value": sharedFate("0") + "A", "key": key}})
+	a.askInHTTP1("POST", "/v1/import", string(intent)).has(`"conflicts":[]`)
 	_, cursor = b.poll("day/", cursor, `day/1\u001fc00000000"`)
 	won := a.importAnswer(sharedFate("0"), sharedWin("")).says(`"conflicts":[]`)
 	a.finishOrder("seal", "day/")
 	if pages, _ := a.poll("day/", cursor, `"complete"`); strings.Contains(pages, `day/1\u001fc"`) != won {
 		t.Errorf("the claim has won: %t, and the feed has %s", won, pages)
+	}
+}
+
+func TestAWatcherDecidesNothingForAClaimThatIsBeingImported(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	a.importSlots("day/1\x1fc00000000", sharedFate("0")+"A")
+	b.poll("day/", "", `"complete"`)
+	a.importSlots(sharedFate("0"), sharedWin(""))
+	b.poll("day/", "", `"complete"`)
+	if stored := a.get("/v1/decisions?prefix=day/"); stored.says(`day/1\u001fc"`) {
+		t.Errorf("the watcher has stored a holder, which the source's seal may not have counted: %s", stored.body)
 	}
 }
 
