@@ -504,6 +504,7 @@ Found in release 0.2.0:
 - [A witness with a hung or full disk lost its proof at a restart](a-witness-lost-its-proof-at-a-restart.md)
 - [Seals, and the retirements in listings, outgrew a message](seals-and-listed-retirements-outgrew-a-message.md)
 - [Replicas whose clocks differed copied what they had](clocks-that-differed-made-replicas-copy.md)
+- [A watcher that was slower than the cluster was never told `complete`](a-slow-watcher-was-never-complete.md)
 - [Markers outgrew a message](markers-outgrew-a-message.md)
 - [A restore and a backup gave up at a 429 that they had caused](tools-took-429-for-final.md)
 - [One frozen node or hung disk made a restore crawl](restore-crawled-beside-a-bad-node.md)

@@ -292,3 +292,35 @@ func TestPagesGetOnIfEachEndsJustAfterAChangeLogHasBeenRead(t *testing.T) {
 		})
 	}
 }
+
+func TestAWatcherThatIsSlowerThanTheClusterStillBecomesComplete(t *testing.T) {
+	heavy.Skip(t)
+	synctest.Test(t, func(t *testing.T) {
+		l, f := startLogs(t, 4)
+		l.value = strings.Repeat("v", pageBytes)
+		random, decided := rand.New(rand.NewPCG(1, 1)), map[uint64]time.Time{}
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer cancel()
+		cursor, given := new(newCursor(l.layout, l.now())).encode(l.layout, ""), map[string]bool{}
+		l.decide(random, 300)
+		updates, _ := f.Watch(ctx, Query{Cursor: cursor})
+		for u := range updates {
+			for _, e := range u.Decisions { // it takes ten a second, and twenty are made
+				given[e.Slot] = true
+				time.Sleep(100 * time.Millisecond)
+				l.decide(random, 2)
+				decided[l.now()[1].Flushes] = time.Now()
+			}
+			if u.Complete.IsZero() {
+				continue
+			}
+			for slot, commit := range l.commits {
+				if !given[slot] && !decided[commit+commit%2].After(u.Complete) {
+					t.Fatalf("it is complete, and lacks decision %d", commit)
+				}
+			}
+			return
+		}
+		t.Errorf("after %d decisions it is not complete", len(given))
+	})
+}

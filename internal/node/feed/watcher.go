@@ -85,6 +85,8 @@ type watcher struct {
 	// retired is what it has been given of known, the node's retirements at that time.
 	retired, known *seal.Markers
 	complete       time.Time
+	// earliest is the first catch-up that complete does not yet cover.
+	earliest outset
 	// hubWaits and catchUpWaits say why those make no progress.
 	hubWaits, catchUpWaits string
 	cutOff                 bool
@@ -93,6 +95,12 @@ type watcher struct {
 	told time.Time // its cursor
 	// untold and untoldBytes count the decisions since.
 	untold, untoldBytes int
+}
+
+// outset is the order of a catch-up's stamp, and when that began. The zero outset is none.
+type outset struct {
+	order int
+	began time.Time
 }
 
 // follow serves the watcher until its queue lapses, and returns false if the watch ends first.
@@ -105,7 +113,8 @@ func (w *watcher) follow(ctx context.Context) bool {
 	var joined, latest *stamp // of the first point and of that one
 	var steps <-chan step     // nil unless it is catching up
 	behind := !w.fromNow      // it lacks more than its queue will bring
-	moved := false            // the catch-up has taken a step
+	var present outset
+	moved := false // the catch-up has taken a step
 
 	for ok := true; ok; {
 		due := false
@@ -143,6 +152,9 @@ func (w *watcher) follow(ctx context.Context) bool {
 				break
 			}
 			if joined = latest; behind {
+				if present = (outset{joined.order, time.Now()}); w.earliest == (outset{}) {
+					w.earliest = present
+				}
 				steps = w.catchUp(ctx, joined, given)
 			} else {
 				w.cursor.since = slices.Repeat([]*stamp{joined}, len(w.cursor.since))
@@ -153,14 +165,14 @@ func (w *watcher) follow(ctx context.Context) bool {
 				steps = nil
 			}
 			joined.lap, latest.lap = w.cursor.lap, w.cursor.lap
-			due, moved = !moved, true
+			due, moved = w.completeAcrossLapses(present) || !moved, true
 		}
 		due = due || w.untold >= perCursor || w.untoldBytes >= pageBytes || time.Since(w.told) >= cursorGap
 		if w.cursor.keepUp(joined, latest, live.now.stopped); steps == nil && live.reached.survey > surveys {
 			if given != nil {
 				given.release()
 			}
-			w.complete, due, given = w.steady(live.reached.began), due || given != nil, nil
+			w.complete, w.earliest, due, given = w.steady(live.reached.began), outset{}, due || given != nil, nil
 		}
 		ok = ok && (!due || w.tell())
 	}
@@ -180,6 +192,16 @@ func (w *watcher) take(s *step, joined *stamp) {
 		c.reach(at, joined)
 	}
 	c.next, c.waited, w.catchUpWaits = s.next, s.waited, s.waiting
+}
+
+// completeAcrossLapses moves complete to the start of an earlier catch-up, once that and the later ones have together read every group.
+// A watcher that is slower than the cluster lapses again and again, and may end none of them.
+func (w *watcher) completeAcrossLapses(present outset) (moved bool) {
+	if w.earliest == present || slices.ContainsFunc(w.cursor.since, func(s *stamp) bool { return s.order < w.earliest.order }) {
+		return false
+	}
+	w.complete, w.earliest = w.steady(w.earliest.began), present
+	return true
 }
 
 // completeByLaps returns how far several connections together have brought every group, if that is past the start of the first.
