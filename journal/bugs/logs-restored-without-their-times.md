@@ -56,7 +56,12 @@ The benchmark ran it without that bound, which is no cheaper.
 **A sync beside each flush** cannot close the window. The counter may reach its disk while the commit is torn, so it may name only the commit before, or it would condemn a sound disk.
 Only a sync after the flush closes it, and that is `--sync-rollback-counter`.
 
-**The logs' times** were not tried. A log that was written after the reboot has been restored, but a clock that steps back at a reboot would make every sound disk look so.
+**The logs' times** were designed in two forms, and not built. Each would also condemn sound disks, and for causes that strike every node at once:
+
+- *A log that was written after the reboot has been restored.* A clock that steps back at a reboot makes every disk look so. And a start writes to both logs (`wal.Begin`) before it can record anything, so one that is killed does too.
+- *A log that was written long after its last commit has been restored.* That needs no second clock. But a disk that hangs and then loses power, a clock that jumps ahead, or that same killed start leaves the very same times.
+
+Neither would see a restore beneath the file system, which brings the times back too.
 
 ### What was seen
 
