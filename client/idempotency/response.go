@@ -128,10 +128,10 @@ func (rec *recorder) tooLarge() []byte {
 }
 
 // hasGivenUp reports whether the handler may have returned because of its deadline, as it may if an outer timeout has answered. What it had
-// written by then would pass for a success. It has not if it never looked at its context, or if it declared a success afterwards and looked no more.
+// written by then would pass for a success. It has not if it never looked at its context, or if it declared a bare success afterwards and looked no more.
 func (rec *recorder) hasGivenUp() bool {
 	looks := rec.ctx.looks.Load()
-	if looks == 0 || rec.beganLate && looks == rec.looksThen {
+	if looks == 0 || rec.beganLate && len(rec.body) == 0 && looks == rec.looksThen {
 		return false
 	}
 	deadline, has := rec.ctx.Context.Deadline() // which a connection's timer may meet first

@@ -65,7 +65,11 @@ func (n *Node) ServeOnce(ctx context.Context, v Visitor, name, digest, id string
 		}
 	}
 	if err == errBeyondLastFence {
-		return n.ServeOnce(ctx, v, name, digest, c.ID, once.Request{Op: once.Look, TakeOverAfter: r.TakeOverAfter})
+		answer, passed, err = n.ServeOnce(ctx, v, name, digest, c.ID, once.Request{Op: once.Look, TakeOverAfter: r.TakeOverAfter})
+		if err == nil && answer.State == once.Running && answer.Record.Owner().Call == c.ID { // another copy has just won, which only a begin is told
+			return n.ServeOnce(ctx, v, name, digest, c.ID, once.Request{Op: once.Begin})
+		}
+		return answer, passed, err
 	}
 	return answer, c.Next - first, err
 }

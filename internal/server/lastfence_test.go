@@ -1,6 +1,10 @@
 package server_test
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+	"time"
+)
 
 func TestABeginClaimsNoRunBeyondItsLastFence(t *testing.T) {
 	t.Parallel()
@@ -15,4 +19,22 @@ func TestABeginClaimsNoRunBeyondItsLastFence(t *testing.T) {
 	upTo("1", "token="+otherToken).stands(200, "released", 1)
 	upTo("2", "token="+otherToken).stands(201, "claimed", 2)
 	upTo("1", "token="+otherToken).stands(201, "claimed", 2) // a repeat finds its own run
+}
+
+func TestABeginThatMayNotClaimIsNeverToldThatItsOwnRunIsAnothers(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	first, repeat := a.dial(), b.dial()
+	for i := range 60 {
+		name := fmt.Sprint("pay", i)
+		a.begin(name + "?token=" + otherToken)
+		a.end(name+"?as=release&run=0."+otherToken, "")
+		target := "/v1/once/" + name + "?token=" + aToken
+		first.send(head("POST", target))
+		time.Sleep(time.Duration(i) * 50 * time.Microsecond)
+		if got := repeat.send(head("POST", target, "Verdict-Last-Fence: 1")).receive(); got.StatusCode == 202 {
+			t.Fatalf("the repeat got %s", got.body)
+		}
+		first.receive()
+	}
 }

@@ -21,4 +21,4 @@
 
 ## What remains
 
-A producer that has written and died before the command starts has left no trace. One of another user, or behind `ssh`, cannot be seen. Before Linux 6.15 an exit status is gone once the shell has collected it.
+A producer that has written and died before the command starts has left no trace. One of another user, or behind `ssh`, cannot be seen, and one before a filter is not followed. Before Linux 6.15 an exit status is gone once the shell has collected it.

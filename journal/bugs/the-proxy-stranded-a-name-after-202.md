@@ -16,3 +16,5 @@ Overtaken copies of a begin or a campaign are cancelled too, which helps beside 
 **Cost.** Through the proxy, a name's second or later run takes one more round trip. If an overdue owner beats again between the two, a late copy may still take over once it is overdue anew.
 
 The proxy also answered `403`, which says that nothing has changed, to a begin of which an earlier copy was in doubt. That is now a `503`, as for a proposal (`TestARelayedBeginThatIsDeniedInDoubtHasAnUnknownOutcome`).
+
+At first a begin that might not claim ended with a plain look. If a repeat's own first request won just then, it was told `202`, in 199 of 1,500 tries. It now finds its claim (`TestABeginThatMayNotClaimIsNeverToldThatItsOwnRunIsAnothers`).

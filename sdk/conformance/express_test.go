@@ -20,7 +20,7 @@ func TestExpressStoresNoAnswerOfAnOuterTimeout(t *testing.T) {
 			status  int
 			body    string
 		}{
-			{"201", "promise", 429, "timed out"}, {"201", "promise", 200, "timed out"}, {"201", "timer", 202, "timed out"},
+			{"201", "promise", 429, "timed out"}, {"201", "log", 503, "timed out"}, {"201", "timer", 202, "timed out"},
 			{"201", "immediate", 409, "timed out"}, {"201", "sweep", 200, "timed out"}, {"begun", "timer", 200, "half"},
 		} {
 			order := fmt.Sprint(timeout.how, timeout.by, timeout.status)
@@ -47,6 +47,7 @@ func TestExpressStoresNoAnswerOfAnOuterTimeout(t *testing.T) {
 		}
 		for range 2 { // the handler's own answer has lost its context
 			s.ask("POST /queued?order=queued", name, "queued", "").is(402, "declined")
+			s.ask("POST /delayed?order=delayed", name, "delayed", "").is(201, "paid")
 		}
 	})
 }
@@ -55,6 +56,9 @@ func TestAPipeIntoAnExpressResponseOutlastsAHangUp(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 3})
 	forEach(t, expresses, func(t *testing.T, name string) {
 		s := c.startShop(t, name)
+		const endless = "POST /endless?outlast=1&order=endless"
+		s.hangUpAt("endless", endless, name, "")
+		defer s.awaitBank("endless-closed")
 		for _, through := range []string{"pipe", "pipeline", "generator"} {
 			for _, size := range []int{10, 1_000_000} {
 				for _, isEarly := range []bool{true, false} {

@@ -185,6 +185,7 @@ func TestAGoHandlerThatGivesUpAtItsDeadlineHasNotSucceeded(t *testing.T) {
 			derived, cancel := context.WithCancel(ctx)
 			defer cancel()
 			<-derived.Done()
+			w.WriteHeader(http.StatusOK) // as a wrapper for logging does
 			fmt.Fprintln(w, "paid the first of ten")
 		case "/loop":
 			for ctx.Err() == nil {

@@ -1,5 +1,6 @@
 // A shop behind the middleware, in Express: see idempotency_test.go. In Express 4 the body's parser comes first, and in Express 5 second.
 import {EventEmitter, once} from 'node:events';
+import {stat} from 'node:fs';
 import {connect, createServer} from 'node:net';
 import {pipeline, Readable} from 'node:stream';
 import {setTimeout as sleep} from 'node:timers/promises';
@@ -20,7 +21,7 @@ app.use((req, res, next) => {
   res.set('x-request', `${++requests}`);
   if (req.get('session')) res.append('set-cookie', req.get('session'));
   const timeOut = () => (res.headersSent ? req.query.by && res.end() : res.status(Number(req.query.status ?? 503)).send('timed out'));
-  const timers = {timer: () => setTimeout(timeOut), immediate: () => setImmediate(timeOut), sweep: () => overdue.push(timeOut)};
+  const timers = {timer: () => setTimeout(timeOut), immediate: () => setImmediate(timeOut), sweep: () => overdue.push(timeOut), log: () => stat('.', timeOut)};
   if (req.query.timeout) bank(req.query.timeout).then(timers[req.query.by] ?? timeOut);
   if (req.query.log) res.once('close', () => bank(req.query.log));
   if (req.query.compress) { // which has the listeners of drain listen to a stream of its own
@@ -71,6 +72,8 @@ app.all('/:how', async (req, res, next) => {
   if (how === 'trailer') return res.writeHead(201, {trailer: 'outcome'}).write(body), res.addTrailers({outcome: 'declined'}), res.end();
   if (how === 'pooled') return pooled.once('data', () => res.status(503).send('not charged')).write('?');
   if (how === 'queued') return pooled.once('data', () => process.nextTick(() => res.status(402).send('declined'))).write('?');
+  if (how === 'delayed') return pooled.once('data', () => setTimeout(() => res.status(201).send('paid'))).write('?');
+  if (how === 'endless') return pipeline(Readable.from((async function* () { for (;;) yield 'row'; })()), res, () => bank(`${req.query.order}-closed`));
   if (how === 'cookie') return res.append('set-cookie', 'a=1').end();
   if (how === 'file') return res.sendFile(process.argv[1], {dotfiles: 'allow'});
   if (how === 'pipeline') return pipeline(new Readable({read() { this.destroy(new Error('broken')); }}), res, () => {});

@@ -33,9 +33,10 @@ export function mayBeOuter(res: ServerResponse, status: number): boolean {
   const [isConnection, isTimer] = ['getAsyncId' in resource, 'refresh' in resource];
   // A timeout may also stand behind the middleware. The package connect-timeout leaves a mark.
   if ((res.req as {timedout?: unknown}).timedout === true || (isTimer && [408, 503, 504].includes(status))) return true;
-  if (isInHandler(res) || isConnection) return false;
-  if (isTimer && !work?.isHandler) return true;
-  // A pool may have connected for an outer step of this very request, and may pass the handler's callback on to the next tick.
-  if (work && work === outerWork.get(res)) return resource instanceof Promise || status >= 400;
-  return status >= 500 || status === 408;
+  const [isOfOuterStep, isOutage] = [work !== undefined && work === outerWork.get(res), status >= 500 || status === 408];
+  if (isInHandler(res)) return false;
+  if (isConnection) return isOfOuterStep && isOutage;
+  if (isTimer && !work?.isHandler) return isOfOuterStep || status >= 400 || Boolean((resource as {_repeat?: number})._repeat);
+  // A pool may have connected for an outer step of this very request, and a handler's success may then come in that context.
+  return isOutage || (isOfOuterStep && status >= 400);
 }

@@ -4,6 +4,9 @@ import type {Readable} from 'node:stream';
 
 import {isInHandler} from './answerer.js';
 
+/** For so many milliseconds after a hang-up a response that has begun may go on. Some streams end only when their response closes. */
+const STREAM_PATIENCE = 10_000;
+
 /** Hides a hang-up from the request until its body has been read. Node would destroy the body, and a parser skips a request whose socket has ended. */
 export function keepBody(req: IncomingMessage): void {
   if (req.readableEnded) return;
@@ -14,22 +17,30 @@ export function keepBody(req: IncomingMessage): void {
 }
 
 /**
- * Hides a hang-up from the response until that has ended, and drops what is written meanwhile. Its closing would stop every pipe into it.
+ * Hides a hang-up from the response until that has ended or run out of patience, and drops what is written meanwhile. Its closing would stop every pipe into it.
  * Outer steps are told at once. It calls `fail` if the response will not end, or may not.
  */
 export function keepResponse({socket}: IncomingMessage, res: ServerResponse, fail: () => void): void {
   const {emit, write, end} = res;
   const {destroy} = socket;
   const [outer, sources] = [res.rawListeners('close') as (() => void)[], new Set<Readable>()];
-  let [isHidden, isOver] = [false, false];
+  let [isHidden, isOver, isDraining] = [false, false, false];
+  let patience: NodeJS.Timeout | undefined;
   const stopHiding = (): boolean => {
     const wasHidden = isHidden;
     [isHidden, isOver] = [false, true];
+    clearInterval(patience);
     return wasHidden;
   };
   const giveUp = (): void => {
     fail();
     if (stopHiding()) process.nextTick(() => Object.assign(res, {destroyed: true, _closed: true}).emit('close'));
+  };
+
+  const drain = (): void => {
+    isDraining = false;
+    res.emit('drain');
+    for (const source of sources) source.resume();
   };
 
   res.emit = (event: string | symbol, ...args: any[]) => {
@@ -38,14 +49,16 @@ export function keepResponse({socket}: IncomingMessage, res: ServerResponse, fai
     Object.assign(res, {destroyed: false, _closed: false});
     for (const listener of outer.filter(each => res.rawListeners('close').includes(each))) listener.call(res.off('close', listener));
     if (res.headersSent && !sources.size) fail(); // a handler that writes by hand may have watched the socket, and stop without a word
-    res.emit('drain');
-    for (const source of sources) source.resume();
+    patience ??= setInterval(() => (res.headersSent || sources.size) && giveUp(), STREAM_PATIENCE).unref();
+    drain();
     return true;
   };
   res.write = (...args: any[]) => {
     if (!isHidden) return Reflect.apply(write, res, args);
-    if (typeof args.at(-1) === 'function') process.nextTick(args.at(-1));
-    return true;
+    if (typeof args.at(-1) === 'function') setImmediate(args.at(-1));
+    if (!isDraining) setImmediate(drain); // a source that never waits would keep the event loop from all other requests
+    isDraining = true;
+    return false;
   };
   res.end = (...args: any[]) => {
     if (!isOver) socket.destroy = destroy; // the connection may serve other requests
