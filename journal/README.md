@@ -119,6 +119,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [Cheap refusals](cheap-refusals.md) | A refusal in HTTP/2 takes about 2.5 µs and begins sooner; no node is shunned for the stalls of a surge; admission has a timing wheel | Refusals are what a surge costs. |
 | [Links that stall](links-that-stall.md) | The receiver tells a stall from a queue, and a link that stalls sends few packets | Only the windows were at fault. |
 | [Sparing the other sets](sparing-the-other-sets.md) | A call that the Go client sends through a node without a seat takes no room in that node's window | The senders' cores were the only cause. |
+| [Pushing to the limits](pushing-to-the-limits.md) | Each kind of call at ten times the capacity, and what gave way | A line at the node shows every overload. |
 | [Ceilings](ceilings.md) | Each known issue about time excuses only its own deadlines, up to a ceiling that comes from measured runs | A busy machine needs half of the deadlines as its margin. |
 | [What overloads still cost](what-overloads-still-cost.md) | All goals for overloads in one table, with the cause of each miss | A page that gives up its core would shorten a return. |
 | [A cheap call](a-cheap-call.md) | A call lives in a fixed place and is known by a tag, so it has no allocation, timer or map entry; the times of every interface | The counters need a copy for each core. |

@@ -31,5 +31,6 @@ So the rule holds only while the backlog ebbs, which theirs never does. That cos
 
 ## What remains
 
+The figures above are from before the rule of the ebb. With it, and four clients, 30, 2, 11, 0, 6 and 19% were late in six runs on a crowded machine. So the goal of 2 s is not met in every run, and we did not find why.
 A client can order only its own calls. With 200 clients, 86 of 190 and 95 of 187 new claims were late from 2 s to 7 s after the surge.
 A header could tell the nodes which calls are late already. We did not build that: a node cannot tell an ebb from a crowd that waits for each answer, which it would starve.

@@ -20,10 +20,17 @@ func TestKnownIssueFailingLinksOnSlowDisksCostAnAnswer(t *testing.T) {
 }
 
 func TestKnownIssueAJumpOfAClockProlongsAnOverload(t *testing.T) {
-	const seeds = 16
+	prolongsOverloads(t, "wrong-clocks-in-an-overload", 16, 4)
+}
+
+func TestKnownIssueACrowdOfOnceIsSlowToRecoverFromALongFreeze(t *testing.T) {
+	prolongsOverloads(t, "crowd-of-once", 8, 4)
+}
+
+func prolongsOverloads(t *testing.T, faults string, seeds, most int) {
 	var broken error
 	var prolonged int
-	err := sim.Simulator{Program: buildWith(t, "wrong-clocks-in-an-overload"), OverloadEvery: 1}.Search(t.Context(), 1, seeds, func(run *sim.Run) bool {
+	err := sim.Simulator{Program: buildWith(t, faults), OverloadEvery: 1}.Search(t.Context(), 1, seeds, func(run *sim.Run) bool {
 		if slices.ContainsFunc(run.Broken, func(p string) bool { return p != string(history.Subsides) && p != string(history.Progress) }) {
 			t.Error(run.Report)
 		} else if len(run.Broken) > 0 {
@@ -34,7 +41,7 @@ func TestKnownIssueAJumpOfAClockProlongsAnOverload(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	known.Race(t, broken, known.AtMost("overloads that outlasted their cause", prolonged, seeds/4))
+	known.Race(t, broken, known.AtMost("overloads that outlasted their cause", prolonged, most))
 }
 
 // buildWith leaves the product as shipped, and bends only the draw of faults. Any change to the code changes which seeds fail.

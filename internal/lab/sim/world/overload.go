@@ -53,6 +53,10 @@ func drawOverload(s *setup) overload {
 	if r.IntN(3) == 0 {
 		o.Timeout, o.Lasts, o.Surge, o.Recovery = 2*time.Second, 3*time.Second, pick(r, 3.0, 5), 4*time.Second
 	}
+	// TestKnownIssueACrowdOfOnceIsSlowToRecoverFromALongFreeze plays what this leaves out.
+	if o.Calls == "once" && o.Prices.Branch == us && o.Clients > 20 {
+		o.Lasts = min(o.Lasts, 4*time.Second)
+	}
 	// The other kinds have more than their backlog to clear, such as the withdrawals of runs. And they make too few calls for a steady p99.
 	if o.Calls != "proposals" {
 		o.Recovery, o.Prompt = o.Recovery+4*time.Second, history.Patience*3/4
