@@ -136,7 +136,6 @@ func (o *importOptions) run(cmd *cobra.Command, paths []string) error {
 		Count: count,
 		Send:  shut.send,
 		Held:  cluster.Held,
-		Bar:   cluster.Bar,
 		Apply: func(ctx context.Context, note admin.Note) error {
 			if shut.note(note); note.Retention != nil {
 				rules.Add(1)

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/verdict-project/verdict/internal/admin/oncelog"
-	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // The most that one request to import may hold.
@@ -48,8 +47,6 @@ type Importer struct {
 	NameLogs func(context.Context, oncelog.LongLogs) error
 	// Held is needed without NameLogs, if the input may retire a slot such as NAME/once/17.
 	Held func(context.Context) oncelog.Held
-	// Bar, unless nil, is that of a [Client], and goes with Held.
-	Bar func(context.Context, stream.Span) error
 	// Omit, unless nil, names slots to leave out.
 	Omit func(slot string) bool
 	// First, unless nil, runs between the retirements and the first batch, and loads other decisions by itself. It adds their

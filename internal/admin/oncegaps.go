@@ -8,8 +8,6 @@ import (
 
 	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/core/paxos"
-	"github.com/verdict-project/verdict/internal/node/retention"
-	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // An import offers the gap fillers of package oncelog.
@@ -35,22 +33,9 @@ func (im Importer) endLogs(ctx context.Context, plan *importPlan) error {
 			return err
 		} else if begun {
 			plan.logs[log] = end
-		} else if im.Bar == nil {
-			continue
-		} else if err := im.Bar(ctx, oncelog.Bar(log)); err != nil {
-			return err
 		}
 	}
 	return im.fillGaps(ctx, plan.logs)
-}
-
-// Bar retires a span of [oncelog.Bar], unless that holds anything.
-func (c *Client) Bar(ctx context.Context, span stream.Span) error {
-	size, err := c.Estimate(ctx, span)
-	if err == nil && size.Records == 0 {
-		_, err = c.Carry(ctx, retention.Order{Span: span, RetireIfEmpty: true}, func(retention.Progress) {})
-	}
-	return err
 }
 
 // fillGaps must follow the file's last line, or a copy could take the slot of a real record. The cluster may hold more of a log than

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -20,7 +19,6 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/retention"
 	"github.com/verdict-project/verdict/internal/sleep"
-	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // A recovery can leave gaps in a log of once (package oncelog), whose real records an export may still hold. So a log is
@@ -158,10 +156,8 @@ func (g *Gaps) load() *job {
 func (g *Gaps) filler(log *gappedLog) *job {
 	return log.filling.begin(g.running, func(ctx context.Context) error {
 		if log.Size == 0 {
-			if begun, err := oncelog.HasBegun(oncelog.Of(log.Slot), g.held(ctx)); err != nil {
+			if begun, err := oncelog.HasBegun(oncelog.Of(log.Slot), g.held(ctx)); !begun {
 				return err
-			} else if !begun {
-				return g.bar(ctx, oncelog.Bar(oncelog.Of(log.Slot)))
 			}
 		}
 		last, err := g.do(ctx, node.Request{Slot: log.Slot})
@@ -172,21 +168,6 @@ func (g *Gaps) filler(log *gappedLog) *job {
 		logs.Add(log.Slot, paxos.Decision(paxos.Proposal{Value: last.Value}), log.Size)
 		return Importer{Send: g.offer}.fillGaps(ctx, logs)
 	})
-}
-
-// bar is [Client.Bar] at a node. It fails until the order has ended.
-func (g *Gaps) bar(ctx context.Context, span stream.Span) error {
-	books := g.node.Retention()
-	if size, err := books.Estimate(ctx, span); err != nil || size.Records > 0 {
-		return err
-	} else if err := books.ClaimForSeal(ctx, span); err != nil {
-		return err
-	}
-	progress, err := books.Carry(ctx, retention.Order{Span: span, RetireIfEmpty: true})
-	if err == nil && progress.Receipt == nil {
-		err = errors.New(StillFilling)
-	}
-	return err
 }
 
 // held reads slots, since the replicas of a recovered group may have yet to merge their records.

@@ -1,13 +1,11 @@
 package backup
 
 import (
-	"context"
 	"errors"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/admin/oncelog"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -102,27 +100,6 @@ func TestARetiredEndIsBridgedIfAnEarlySlotShowsItsLog(t *testing.T) {
 	_, err = c.SetRestore(t.Context(), topology.Restore{Stage: topology.RestoreOpened})
 	must(t, err)
 	c.expect("1=v fee/once/0=9 pay/once/0=once/2 release pay/once/1=")
-}
-
-func TestNoRunBeginsInALogThatIsLostButForARetiredEnd(t *testing.T) {
-	t.Parallel()
-	c := startTarget(t)
-	f, _ := memFolder(t)
-	w := ticking{start: time.Now()}.fill(t, f, 1)
-	line := `{"slot":"fee/once/w-1","value":"9","key":"k"}` + "\n"
-	retired := []stream.Span{{Span: seal.Slot("pay/once/17")}, {Span: seal.Slot("fee/once/17")}}
-	must(t, w.append(t.Context(), header{additions: additions{Retired: retired}, Decisions: 1, place: w.latest().place}, []byte(line)))
-	_, err := c.restore(f, false)
-	must(t, err)
-	_, err = c.SetRestore(t.Context(), topology.Restore{Stage: topology.RestoreOpened})
-	must(t, err)
-	c.expect("1=v fee/once/w-1=9")
-	caller, err := client.New(c.Addresses, client.WithCluster(c.Cluster))
-	must(t, err)
-	defer caller.Close()
-	if _, err := caller.Once(t.Context(), "pay", nil, func(context.Context, int) ([]byte, error) { return nil, nil }); !errors.Is(err, client.ErrRetired) {
-		t.Errorf("got the error %v, want that the name is retired", err)
-	}
 }
 
 // Such a cluster fills nothing by itself, so the restore has to look at the early slots.

@@ -354,7 +354,6 @@ func (l *loading) load(ctx context.Context, layout *topology.Map) error {
 		First:   l.loadTables,
 		Apply:   l.Cluster.ApplyNote,
 		Held:    l.Cluster.Held,
-		Bar:     l.Cluster.Bar,
 		Send: func(ctx context.Context, batch []byte) (admin.Imported, error) {
 			return nodes[turn.Add(1)%uint32(len(nodes))].Import(ctx, batch, l.keys(all))
 		},

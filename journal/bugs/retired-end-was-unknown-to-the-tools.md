@@ -23,11 +23,14 @@ Tests: `TestARetiredEndIsBridgedIfAnEarlySlotShowsItsLog`, `TestTheNodesBridgeAR
 
 **A wrong guess.** A gap that is made by hand and then sealed reads as *sealed* after a recovery. But it did so before, and without any retirement too: the groups had finished the seal, and keep their word.
 
-**A third version ran the action again if every record was lost,** since such a log cannot be told from `fee/once/2025`. But every begin now reads the slot of its own withdrawal. So the three tools retire `NAME/once/w-` for such a log, if nothing is stored there.
-That decides nothing and deletes nothing, and `once` answers `410`. It costs one more marker for each such name, and a name of `once` that was never used, such as `fee`, is refused too.
-Tests: `TestNoRunBeginsInALogThatIsLostButForARetiredEnd`, and the script `once.txtar`.
-
 ## What remains
+
+If every record is lost, the log is not bridged, since it cannot be told from `fee/once/2025`.
+`TestKnownIssueALogThatIsLostButForARetiredEndIsNotBridged` shows that.
+
+**A fix was built, and undone** (`55498c3f`). Every begin reads the slot of its own withdrawal, so the tools retired `NAME/once/w-` for such a log if nothing was stored there. `once` then answered `410`, and nothing was decided.
+But a model-run test imported `promo/once/2025` as retired, and then `promo/once/w-51`, which was dropped with exit 0. That needs no fault, whereas the bug needs the loss of every record of a log.
+Whatever a tool does to the name's slots, it does to plain slots of that name too. A slot that no client can spell would be safe, but every begin would have to read it.
 
 A result that was copied before its slot is retired lives on in the copy, and `once` replays it. The answer is the true one, but the value is not erased. No way out was built:
 

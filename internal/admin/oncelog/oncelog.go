@@ -18,7 +18,6 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/once"
 	"github.com/verdict-project/verdict/internal/core/paxos"
-	"github.com/verdict-project/verdict/internal/core/seal"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -157,10 +156,6 @@ func HasBegun(log string, held Held) (bool, error) {
 	}
 	return false, nil
 }
-
-// Bar returns what to retire for a log that has a retired end, and has not begun: the slots of its withdrawals. Every begin reads one of
-// those, and so is refused. That decides nothing, and so spoils no slot of a name such as fee/once/2025. It must delete nothing either.
-func Bar(log string) stream.Span { return stream.Span{Span: seal.Prefix(log + "w-")} }
 
 // KeepUnfilled takes how many offers to each log have lost. It keeps the logs that need more, and doubles their offers.
 func (logs LongLogs) KeepUnfilled(lost map[string]int) {
