@@ -18,9 +18,10 @@ To doubt every write that lacks the handler's context was not built: drivers wit
 
 ## What the first form broke
 
-A model-run test of the fix found two faults. A hang-up was hidden without a bound, and writes never waited. So a stream that ends at `close` stayed at `409`, and an endless generator starved the event loop. Now each write yields, and a response that has begun is given up after 10 s.
+A model-run test of the fix found two faults. A hang-up was hidden without a bound, and writes never waited. So a stream that ends at `close` stayed at `409`, and an endless generator starved the event loop. Now each write yields, and wakes even those who wait behind `compression`, and a response that has begun is given up after 10 s.
 And every answer from a promise of the outer context was doubted, which lost the receipts of handlers whose pool had connected during authentication.
 
 ## What remains
 
-A timeout that answers with a success after an `await` cannot be told from such a handler. Nor can one that many requests share, if it answers after an `await` with a status below 500.
+A timeout that answers with a success after an `await` cannot be told from such a handler. Nor can one that many requests share, if it answers after an `await` with a status below 500, or in the callback of a shared connection.
+And a handler's own error, or its answer from a timer, is replayed as `500` if its context is that of a connection which an outer step of the same request has opened.

@@ -59,6 +59,8 @@ func TestAPipeIntoAnExpressResponseOutlastsAHangUp(t *testing.T) {
 		const endless = "POST /endless?outlast=1&order=endless"
 		s.hangUpAt("endless", endless, name, "")
 		defer s.awaitBank("endless-closed")
+		s.hangUpAt("drained", "POST /drained?compress=1&outlast=1&order=drained", name, "")
+		s.awaitBank("drained-end")
 		for _, through := range []string{"pipe", "pipeline", "generator"} {
 			for _, size := range []int{10, 1_000_000} {
 				for _, isEarly := range []bool{true, false} {

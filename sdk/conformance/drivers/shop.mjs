@@ -74,6 +74,10 @@ app.all('/:how', async (req, res, next) => {
   if (how === 'queued') return pooled.once('data', () => process.nextTick(() => res.status(402).send('declined'))).write('?');
   if (how === 'delayed') return pooled.once('data', () => setTimeout(() => res.status(201).send('paid'))).write('?');
   if (how === 'endless') return pipeline(Readable.from((async function* () { for (;;) yield 'row'; })()), res, () => bank(`${req.query.order}-closed`));
+  if (how === 'drained') {
+    for (let i = 0; i < 100; i++) if (!res.write(Buffer.alloc(10_000))) await once(res, 'drain');
+    return bank(`${req.query.order}-end`).then(() => res.end());
+  }
   if (how === 'cookie') return res.append('set-cookie', 'a=1').end();
   if (how === 'file') return res.sendFile(process.argv[1], {dotfiles: 'allow'});
   if (how === 'pipeline') return pipeline(new Readable({read() { this.destroy(new Error('broken')); }}), res, () => {});

@@ -21,10 +21,11 @@ export function keepBody(req: IncomingMessage): void {
  * Outer steps are told at once. It calls `fail` if the response will not end, or may not.
  */
 export function keepResponse({socket}: IncomingMessage, res: ServerResponse, fail: () => void): void {
-  const {emit, write, end} = res;
+  const {emit, write, end, on} = res;
   const {destroy} = socket;
   const [outer, sources] = [res.rawListeners('close') as (() => void)[], new Set<Readable>()];
   let [isHidden, isOver, isDraining] = [false, false, false];
+  let awaitingDrain: (() => void)[] = []; // the latest; one that `once` has added runs only once
   let patience: NodeJS.Timeout | undefined;
   const stopHiding = (): boolean => {
     const wasHidden = isHidden;
@@ -39,10 +40,16 @@ export function keepResponse({socket}: IncomingMessage, res: ServerResponse, fai
 
   const drain = (): void => {
     isDraining = false;
+    const elsewhere = awaitingDrain.filter(listener => !res.rawListeners('drain').includes(listener)); // compression has them listen to its own stream
     res.emit('drain');
+    for (const listener of elsewhere) listener.call(res);
     for (const source of sources) source.resume();
   };
 
+  res.on = (event: string, listener: (...args: any[]) => void) => {
+    if (event === 'drain') awaitingDrain = [...awaitingDrain.slice(-7), listener];
+    return Reflect.apply(on, res, [event, listener]);
+  };
   res.emit = (event: string | symbol, ...args: any[]) => {
     if (event !== 'close' || isOver) return Reflect.apply(emit, res, [event, ...args]);
     isHidden = true;
