@@ -96,6 +96,7 @@ func TestACallerThatLeavesDuringItsClaimReleasesIt(t *testing.T) {
 }
 
 func TestAReleaseStopsALateClaimAndSparesAnothersRun(t *testing.T) {
+	const letThrough = "Let-Through"
 	c := startCluster(t, local.Config{Nodes: 3})
 	forEach(t, packages, func(t *testing.T, name string) {
 		f := c.startFront(t)
@@ -113,11 +114,13 @@ func TestAReleaseStopsALateClaimAndSparesAnothersRun(t *testing.T) {
 						}
 					}
 					select {
-					case <-left:
-						return false
+					case <-left: // a copy of the begin may come to the front even now
+						if r.Method != http.MethodPost || r.Header.Get(letThrough) != "" {
+							return false
+						}
 					default:
-						return refuse(503, "unavailable")(node, w, r)
 					}
+					return refuse(503, "unavailable")(node, w, r)
 				})
 				if d.once(job, 0, timeout).result().kind() != "OutcomeUnknown" || len(claims) == 0 {
 					return false
@@ -135,6 +138,7 @@ func TestAReleaseStopsALateClaimAndSparesAnothersRun(t *testing.T) {
 		})
 		answer := httptest.NewRecorder()
 		late.Body = http.NoBody
+		late.Header.Set(letThrough, "yes")
 		if f.servers[0].Config.Handler.ServeHTTP(answer, late); answer.Code != http.StatusConflict || !strings.Contains(answer.Body.String(), "withdrawn") {
 			t.Errorf("the late claim got %d %s", answer.Code, answer.Body)
 		}
