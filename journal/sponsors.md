@@ -14,7 +14,7 @@ Two model-run tests of the operator's tools each found a group that stopped with
 | The mark names two sponsors, which every return must ask. With its counter the disk needs no third | Nearly right. A sponsor that was put back has forgotten a spare machine's claim, so two disks are confirmed in one count, and a second parking then hides the spare's votes. We found that by reasoning. |
 | The same, but the disk only renews its incarnation, as a plain restart does | Unsafe. A snapshot that hears old pages claims the next count, which outranks the renewal and ties with nothing. Not built. |
 | A parked disk with its counter says that it is current | Not built. Every catch-up and every move would then count it, and each of those rules would need a new argument. |
-| **Sponsors, which are enough only if their own disks are known to be whole** | Chosen: rule 5 in `replica/parking.go`. It takes two fields in the header and one bit in a page, which release 0.4.0 skips. |
+| **Sponsors, which are enough only if their own disks are known to be whole** | Chosen: rule 5 in `replica/parking.go`. It takes two fields in the header and one bit in a page, which release 0.4.0 skips. So [they wait for map format 6](bugs/a-downgrade-forgot-the-sponsors.md). |
 
 The checker proves a second use of two such snapshots in 13 s (`--sponsored`), and finds both planted bugs there. At first it missed both, as it once did [with vouches](parking.md#a-vouch-for-a-parked-disk): each snapshot was the last parked disk, which had the other's claim.
 The case of the spare machine has a story and random schedules, and no proof.

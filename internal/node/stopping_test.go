@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/heavy"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/node/upkeep"
+	"github.com/verdict-project/verdict/internal/vfs/pebblefs"
 )
 
 // stopDrained has each node in turn drain itself and stop.
@@ -169,6 +171,30 @@ func TestANodeThatDrainsItselfBesideADeadAndADrainedOneVotesAfterARestart(t *tes
 		w.start(2)
 		w.decidesOnceSettled(0)
 		w.challenge(2, "slot/", 10)
+	})
+}
+
+// The disk could still be opened by release 0.4.0, which would skip its sponsors and take any three witnesses for a snapshot of it.
+func TestNoDiskNamesSponsorsBeforeEveryMemberIsUpgraded(t *testing.T) {
+	onWires(t, 5, 1, func(t *testing.T, w *wired) {
+		w.stop(w.all()...)
+		w.layout.Level = topology.SponsorLevel - 1
+		for i := range w.members {
+			w.members[i] = &member{counterDir: t.TempDir()}
+			w.setDisk(i, pebblefs.NewMem())
+		}
+		w.start(w.all()...)
+		w.ready(w.all()...)
+		w.stop(4)
+		w.decide(0, "slot/", 10)
+		w.stopDrained(false, 3, 2)
+		w.start(2)
+		time.Sleep(history.Settling + history.Patience)
+		if level, got := w.members[0].Map().Level, w.do(0, values(1)(0)); level >= topology.SponsorLevel || got.Outcome == node.Won {
+			t.Errorf("at level %d, with two witnesses: %v", level, got.Outcome)
+		}
+		w.start(3)
+		w.decidesOnceSettled(0)
 	})
 }
 

@@ -24,6 +24,8 @@ const (
 	PageTrainLevel = 6
 	// ClocksLevel brought summaries that name the seconds which they leave out.
 	ClocksLevel = 6
+	// SponsorLevel brought the sponsors of a parked disk. Release 0.4.0 would skip them, and so let a snapshot of that disk vote.
+	SponsorLevel = 6
 	// DeepTurnLevel brought the turns by which a slot passes over more than two seats.
 	DeepTurnLevel = 6
 	// StarvedLevel brought the word that a node only votes, and how long each waits for its processor.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -73,7 +74,7 @@ func (g *group) stopForRestart() {
 		return
 	}
 	for _, seats := range []paxos.Seats{voters, inReach, witnesses} {
-		if failed := epoch.Size() - 1 - witnesses.Len(); failed > 0 && seats.Len() == 2 && sponsors == 0 {
+		if failed := epoch.Size() - 1 - witnesses.Len(); failed > 0 && seats.Len() == 2 && sponsors == 0 && n.Map().Level >= topology.SponsorLevel {
 			sponsors = seats
 		}
 	}
