@@ -88,6 +88,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [Finding a slot in its run](finding-a-slot-in-its-run.md) | One byte of each tag, searched 32 at a time: twice the rate with five groups | State that groups share would save a tenth. |
 | [Reusing the store's memory](reusing-the-stores-memory.md) | Half the store's garbage, and cheaper checkpoints | The store is slow to mark. |
 | [Speed, in turn with 0.4.0](speed-in-turn-with-0.4.0.md) | A p99 of 1.9 ms at 30,000 a second, and no higher peak | Less garbage would raise the peak. |
+| [A zone dies on fifty machines](a-zone-dies-on-fifty-machines.md) | A replica that every majority needs keeps its proposals, and nodes starve only beside an absent voter | A hedge is harmless, and the rules for starved nodes caused both spells. |
 | [A slow survivor, on separate machines](a-slow-survivor-on-separate-machines.md) | A slow node that only votes carries its set on 0.5 of a core, but not on 0.35. The p99 on fifty machines is 30 to 34 ms | Voters that are in reach are enough to spare a node. |
 | [A cheaper store](a-cheaper-store.md) | Bloom filters, larger checkpoints under load and a dozen small steps take a quarter off the store; a direct log would gain next to nothing | Prefetching six writes ahead hides the wait. |
 | [Spreading a checkpoint](spreading-a-checkpoint.md) | A checkpoint, its writeback and the deletion of merged tables go in small steps, which takes a third off the p99 under load | Pacing the manifest will end the tail. |

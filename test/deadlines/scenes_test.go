@@ -154,6 +154,27 @@ func deployedInHTTP1(t *testing.T, scene ...string) *load.Report {
 	return &report
 }
 
+func TestKnownIssueSurvivorsNearTheirCapacityStayOverloaded(t *testing.T) {
+	besideBusyLoops(t, "testdata/slow-survivors.json", 50, "--groups", "20", "--connections", "2000")
+}
+
+func TestKnownIssueAVoterWithTooLittleTimeMakesItsGroupsLate(t *testing.T) {
+	besideBusyLoops(t, "testdata/slow-voter.json", 30)
+}
+
+// besideBusyLoops plays a scene in which some nodes have a fixed share of a core. The ceilings are twice the worst share that was late: 24% and 14%.
+func besideBusyLoops(t *testing.T, scene string, mostLate int, args ...string) {
+	var report load.Report
+	if exit := play(t, &report, append([]string{"bench", scene, "--go-client", "--tls", "--pin", "--timeout", "3s", "--data", t.TempDir()}, args...)...); exit != 0 || report.Decisions == 0 {
+		t.Fatalf("exit %d\n%s", exit, &report)
+	}
+	var late error
+	if report.Late > 0 {
+		late = fmt.Errorf("%d of %d proposals were late for promise 4", report.Late, report.Proposals.Count)
+	}
+	known.Race(t, late, known.AtMost("the percentage late", 100*report.Late/report.Proposals.Count, mostLate))
+}
+
 func TestKnownIssueAnOverloadOfLargeValuesInBatchesIsRefusedLate(t *testing.T) {
 	t.Run("batches", func(t *testing.T) { largeOverload(t, 50, "--http", "batch", "--rate", "2400") })
 	t.Run("single calls", func(t *testing.T) { largeOverload(t, 75, "--http", "frames") })
