@@ -8,6 +8,8 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A rule's first watermark trusted two clocks](a-first-watermark-trusted-two-clocks.md)
 - [A client never asked a starved node, though only that could answer](a-client-never-asked-a-starved-node.md)
 - [Busy programs starved a checkpoint, and commits waited for it](busy-programs-starved-a-checkpoint.md)
+- [A slow survivor was passed over, and its set stayed overloaded](a-slow-survivor-was-passed-over.md)
+- [A node that had been starved kept callers out](a-starved-node-kept-callers-out.md)
 - [A hiccup had the losers of races refused](a-hiccup-refused-the-losers.md)
 - [A stopped group locked a client out of `once` for every name](a-stopped-group-locked-a-client-out.md)
 - [A backlog of appends never ended](a-backlog-of-appends-never-ended.md)
@@ -224,6 +226,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A node started with an edited founding file](edited-founding-file.md)
 - [`--can-stop` said yes by an old map](can-stop-by-an-old-map.md)
 - [Each seal or retirement held memory in every replica](orders-held-memory-in-every-replica.md)
+- [A downgrade forgot the sponsors](a-downgrade-forgot-the-sponsors.md)
 - [A node's own drain stopped a group that a restart would not](self-drain-stopped-a-group.md)
 - [A drain that had ended made other nodes park](a-finished-drain-made-others-park.md)
 - [Closed stores were known only to neighbours](closed-stores-were-known-only-to-neighbours.md)
