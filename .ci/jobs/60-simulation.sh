@@ -11,6 +11,7 @@ go build -o "$out/simulate" ./cmd/simulate
 "$out/simulate" --seed 2801 --seeds 200 --dir "$out" --mixed-stamps
 # The seven kinds of call take the seeds in turn.
 "$out/simulate" --seeds 70 --dir "$out" --overload
+"$out/simulate" --seeds 32 --dir "$out" --overload --plant internal/lab/sim/testdata/draws/overloads-of-proposals.diff
 # This diff is no bug: it gives every seed a cut during a partial partition.
 "$out/simulate" --seeds 400 --dir "$out" --plant internal/lab/sim/testdata/draws/one-way-cuts.diff
 # Nor is this: it has most seeds regroup, which hardly any other does.
