@@ -44,6 +44,8 @@ type listedRun struct {
 	Run
 	slot   int
 	record once.Record
+
+	withdrawn bool // its caller has left, so the claim may be void
 }
 
 // ListRuns returns the last run of some of the names under the query's prefix, and the cursor of the next page,
@@ -80,6 +82,9 @@ func (c *Client) ListRuns(ctx context.Context, q ListQuery) (runs []Run, next st
 		if last, unsure, err = c.readAhead(ctx, unsure, ahead); err != nil {
 			return nil, "", err
 		}
+		if err := c.noteWithdrawals(ctx, last); err != nil {
+			return nil, "", err
+		}
 		for _, run := range last {
 			if moot, err := c.isMoot(ctx, &run); err != nil {
 				return nil, "", err
@@ -98,7 +103,7 @@ func runIn(d Listed) (run listedRun, ok bool) {
 		return run, false
 	}
 	r, ok := once.Decode(string(d.Value), n, once.Record{Layout1: true})
-	run = listedRun{Run{Name: name, Fence: r.Fence, State: string(stream.OnceStates[r.Kind]), At: d.At}, n, r}
+	run = listedRun{Run{Name: name, Fence: r.Fence, State: string(stream.OnceStates[r.Kind]), At: d.At}, n, r, false}
 	if r.Kind == once.Claim {
 		run.Owner = r.Owner().String()
 	}
@@ -145,11 +150,29 @@ func (run *listedRun) isClaimedBy(r once.Record) bool {
 	return r.Kind == once.Claim && r.Fence == run.Fence
 }
 
+// noteWithdrawals marks the runs in progress whose calls have been withdrawn. Only a look tells whether that makes a claim void.
+func (c *Client) noteWithdrawals(ctx context.Context, runs []listedRun) error {
+	var slots []string
+	var open []*listedRun
+	for i, run := range runs {
+		if call := run.record.Owner().Call; run.State == string(stream.OnceInProgress) && call != "" {
+			slots, open = append(slots, run.Name+"/once/w-"+call), append(open, &runs[i])
+		}
+	}
+	for i, answer := range c.ReadMany(ctx, slots) {
+		if errors.Is(answer.Err, ErrUnavailable) {
+			return answer.Err
+		}
+		open[i].withdrawn = answer.Err == nil
+	}
+	return nil
+}
+
 // isMoot reports whether Once finds a result or a failure before it comes to the run. A restore copies
 // one into the first long gap of a name's log, and may leave the last claim with nothing after it.
-// A run that was taken over is moot unless the log ends with a release. It also notes the last beat of the run's owner.
+// A run that was taken over is moot unless the log ends with a release. It also notes the last beat of the run's owner, and that a void claim is released.
 func (c *Client) isMoot(ctx context.Context, run *listedRun) (bool, error) {
-	if run.slot < once.Lookahead && !run.TakenOver() && run.record.Owner().Heartbeat == "" {
+	if run.slot < once.Lookahead && !run.TakenOver() && !run.withdrawn && run.record.Owner().Heartbeat == "" {
 		return false, nil
 	}
 	now, err := c.RelayOnce(ctx, stream.OnceCall{Op: stream.OnceLook, Name: run.Name})
@@ -158,6 +181,8 @@ func (c *Client) isMoot(ctx context.Context, run *listedRun) (bool, error) {
 		return false, err
 	case run.TakenOver(): // a sealed name is unfinished for the first such run, or for a later one that is still open
 		return now.State != stream.OnceReleased && (now.State != stream.OnceUnfinished || now.Fence > run.Fence), nil
+	case run.withdrawn && now.Fence == run.Fence && now.State == stream.OnceReleased:
+		run.State, run.Owner = string(now.State), ""
 	case now.Fence == run.Fence && !now.Renewed.IsZero():
 		run.Renewed = now.Renewed
 	}

@@ -595,3 +595,5 @@ Found in release 0.2.0:
 - [Appends to many chains stayed overloaded](appends-to-many-chains-stayed-overloaded.md)
 - [Results piled up in a surge of `once`](results-piled-up-in-a-surge.md)
 - [The beats of calls without a run buried the nodes](beats-of-waiting-calls-buried-the-nodes.md)
+- [A run's end was dropped if it came just before the withdrawal of a takeover](an-end-came-before-the-withdrawal-of-a-takeover.md)
+- [Void claims were listed as in progress](void-claims-were-listed-as-in-progress.md)

@@ -202,14 +202,21 @@ export class Once {
   async #run({fence, run}: Answer): Promise<Outcome> {
     const {as, body, result, declared} = await act(this.action, fence);
     // Without a key HAProxy would give it a connection of its own.
-    const end = {...this.#request('PUT', {run, as}, {'content-type': 'application/octet-stream', 'idempotency-key': this.#token}), body};
+    const offer = () => ({...this.#request('PUT', {run, as}, {'content-type': 'application/octet-stream', 'idempotency-key': this.#token}), body});
+    const end = offer();
     let answer: Answer | undefined;
     let isRecorded: boolean;
     try {
       const settle = this.runs.claims.hold();
       const response = await this.runs.ends.send(end).finally(() => setImmediate(settle)); // by when it is a debt, if it has failed
       [answer, isRecorded] = [answerIn(response), response?.status === 201];
-      while (answer.state === 'in progress') answer = await this.#awaitNews(answer, 0); // this run was superseded
+      while (answer.state === 'in progress') { // this run was superseded
+        answer = await this.#awaitNews(answer, 0);
+        if (answer.state !== 'in progress' && answer.fence !== fence) break;
+        // If the takeover has been withdrawn since, this end can still be recorded.
+        const again = await this.runs.cluster.ask(offer(), this.limit).catch(() => undefined);
+        if (again?.status === 201) [answer, isRecorded] = [answerIn(again), true];
+      }
     } catch (error) {
       if (!answer && mayPassLater(error)) {
         this.runs.claims.owe(end, this.#heartbeat?.letGo);
