@@ -288,6 +288,7 @@ paths:
         - {name: holder, in: query, required: true, description: "What observers are told, such as an address.", schema: {type: string, maxLength: 512}}
         - {name: lease, in: query, required: true, description: "For how long the holder may be silent, from 1s to 168h.", schema: {type: string}, example: 10s}
         - {name: token, in: query, description: "It wins at most one term. With your own, a retry is told that it has won. By default the node draws one.", schema: {$ref: "#/components/schemas/Token"}}
+        - {name: Verdict-Before-Term, in: header, description: "Begin a term only while the latest is lower than this, and otherwise answer as a GET does. The proxy sends it, so that a late copy can do nothing after a 200.", schema: {type: integer, format: int64, minimum: 1}}
       responses:
         "201": {$ref: "#/components/responses/Leader"}
         "200": {$ref: "#/components/responses/Leader"}

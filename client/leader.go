@@ -66,7 +66,7 @@ func (e Election) mayGoOn(ctx context.Context, err error) bool {
 // It also fails with [ErrSealed].
 func (e Election) Campaign(ctx context.Context, holder string, lease time.Duration) (*Term, error) {
 	defer e.client.followMap()()
-	call := stream.LeaderCall{Op: stream.LeaderCampaign, Name: e.name, Holder: holder, Lease: lease}
+	call := stream.LeaderCall{Op: stream.LeaderCampaign, Name: e.name, Holder: holder, Lease: lease, BeforeTerm: 1}
 	// A token is kept until it is spent. A late copy of any of its requests may win, and another token would leave that term to nobody.
 	for call.Token = rand.Text(); ; {
 		sent := e.client.leaseTime()
@@ -86,9 +86,12 @@ func (e Election) Campaign(ctx context.Context, holder string, lease time.Durati
 		if errors.Is(err, ErrDeposed) {
 			call.Token = rand.Text()
 		} else if last := answer.Leader; err == nil && last.Held {
-			if _, err = e.awaitChange(ctx, last); err != nil {
+			if answer.Leader, err = e.awaitChange(ctx, last); err != nil {
 				return nil, fmt.Errorf("%q last held term %d: %w", last.Holder, last.Term, err)
 			}
+		}
+		if err == nil && !answer.Held {
+			call.BeforeTerm = answer.Term + 1
 		}
 		if err != nil && !e.mayGoOn(ctx, err) && !errors.Is(err, ErrDeposed) {
 			return nil, err
@@ -178,8 +181,19 @@ func (t *Term) Resign(ctx context.Context) error {
 }
 
 // RelayLeader takes one request of an election's HTTP interface to the nodes, as "verdict proxy" does. Other programs need only [Client.Election].
+//
+// A copy of a campaign may be left at a slow node. So each may win only the term that comes next, and can do nothing once the caller is told that another has that.
 func (c *Client) RelayLeader(ctx context.Context, call stream.LeaderCall) (stream.LeaderAnswer, error) {
-	return c.callLeader(ctx, call, false)
+	if call.Op != stream.LeaderCampaign || call.BeforeTerm > 0 {
+		return c.callLeader(ctx, call, false)
+	}
+	for call.BeforeTerm = 1; ; {
+		answer, err := c.callLeader(ctx, call, false)
+		if err != nil || answer.Held || answer.Term < call.BeforeTerm {
+			return answer, err
+		}
+		call.BeforeTerm = answer.Term + 1
+	}
 }
 
 var leaderLanes = map[stream.LeaderOp]int{stream.LeaderCampaign: requestLane, stream.LeaderLook: requestLane, stream.LeaderRenew: renewalLane, stream.LeaderResign: endLane}

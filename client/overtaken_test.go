@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -89,4 +90,31 @@ func TestARelayedBeginThatIsDeniedInDoubtHasAnUnknownOutcome(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestACampaignMayWinOnlyTheTermThatComesNext(t *testing.T) {
+	answers := map[string]string{"1": `{"term":2,"held":false}`, "3": `{"term":3,"held":false}`, "4": `{"term":4,"held":true,"token":"won"}`}
+	for way, campaign := range map[string]func(context.Context, *Client) error{
+		"relayed": func(ctx context.Context, c *Client) error {
+			_, err := c.RelayLeader(ctx, stream.LeaderCall{Op: stream.LeaderCampaign, Name: "shard", Holder: "me", Token: strings.Repeat("t", 32), Lease: time.Hour})
+			return err
+		},
+		"own": func(ctx context.Context, c *Client) error {
+			_, err := c.Election("shard").Campaign(ctx, "me", time.Hour)
+			return err
+		},
+	} {
+		var bounds []string
+		withAnswers(t, func(r *http.Request) (int, string) {
+			if r.Method != http.MethodPost {
+				return http.StatusNotFound, ""
+			}
+			bounds = append(bounds, r.Header.Get("Verdict-Before-Term"))
+			return http.StatusOK, cmp.Or(answers[r.Header.Get("Verdict-Before-Term")], answers["4"])
+		}, func(t *testing.T, c *Client) {
+			if err := campaign(t.Context(), c); err != nil || strings.Join(bounds, " ") != "1 3 4" {
+				t.Errorf("%s: got %v, after copies for the terms %q", way, err, bounds)
+			}
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -83,3 +84,32 @@ func (e *electionNode) Judge(number uint64, limit silence.Duration) (silence.Fin
 
 func (e *electionNode) Now() silence.Time { return e.node.heartbeats.Now() }
 func (e *electionNode) Gone() bool        { return e.ctx.Err() != nil }
+
+// Campaign is [election.Call.Campaign] that begins no term once the latest has reached before, unless that is 0. It then looks instead,
+// which records the end of a silent term before anybody hears of it.
+func Campaign(c *election.Call, n election.Node, before uint64, bid election.Bid) error {
+	for {
+		if err := c.Campaign(boundedElection{n, c, before}, bid); err != errTooLateToWin {
+			return err
+		} else if err := c.Look(n, 0, false, 0); err != nil || c.Head.Token != c.Token {
+			return err
+		}
+		// Another copy has just won, which only a campaign is told.
+	}
+}
+
+var errTooLateToWin = errors.New("the election has reached the term that bounds the campaign")
+
+// boundedElection judges by the head that an entry would follow, and not by the entry, whose term may leap.
+type boundedElection struct {
+	election.Node
+	call   *election.Call
+	before uint64
+}
+
+func (b boundedElection) Append(entry election.Entry, after uint64, begins bool) (none chain.Outcome, _ error) {
+	if begins && b.before > 0 && b.call.Head.Term >= b.before {
+		return none, errTooLateToWin
+	}
+	return b.Node.Append(entry, after, begins)
+}

@@ -83,7 +83,7 @@ func (c *leaderCall) serve(ctx context.Context) error {
 	switch c.Op {
 	case stream.LeaderCampaign:
 		layout := g.node.Map()
-		return c.call.Campaign(n, election.Bid{Holder: c.Holder, LeaseMS: c.Lease.Milliseconds(),
+		return node.Campaign(&c.call, n, c.BeforeTerm, election.Bid{Holder: c.Holder, LeaseMS: c.Lease.Milliseconds(),
 			Cluster: layout.Cluster.String(), Restored: layout.Restore != topology.Restore{}, Leap: uint64(time.Now().UnixMicro())})
 	case stream.LeaderResign:
 		return c.call.Resign(n)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"net/http"
+	"strconv"
 
 	"github.com/verdict-project/verdict/internal/server/problem"
 	"github.com/verdict-project/verdict/internal/transport/stream"
@@ -37,6 +38,11 @@ func readLeaderCall(r *http.Request, name string) (stream.LeaderCall, *problem.P
 		return call, problem.BadRequest.Because("the query is empty; write a ? in a name as %%3F")
 	} else if call.Op == stream.LeaderCampaign {
 		call.Token = cmp.Or(call.Token, rand.Text())
+	}
+	if text := r.Header.Get(stream.BeforeTermHeader); text != "" {
+		if call.BeforeTerm, err = strconv.ParseUint(text, 10, 64); err != nil || call.BeforeTerm == 0 {
+			return call, problem.BadRequest.Because("%s must be a term, which is at least 1. Nothing was done", stream.BeforeTermHeader)
+		}
 	}
 	return call, checkRestatedName(r, call.Name)
 }

@@ -567,6 +567,7 @@ Found in release 0.2.0:
 - [A body that came late was refused for good](a-late-body-was-refused-for-good.md)
 - [The Go middleware replayed a payout that its deadline had cut short](go-replayed-a-payout-that-its-deadline-cut.md)
 - [A late copy of a campaign won a term for nobody](a-late-campaign-won-a-term-for-nobody.md)
+- [The proxy won a term for nobody after it had answered `200`](the-proxy-won-a-term-after-200.md)
 - [A close dropped a result that was on its way](a-close-dropped-a-result-on-its-way.md)
 - [A Python client's debts ended with their event loop](pythons-debts-ended-with-their-loop.md)
 - [A slow campaign led beside the next leader](a-slow-campaign-led-beside-the-next-leader.md)

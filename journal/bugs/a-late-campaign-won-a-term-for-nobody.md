@@ -12,6 +12,4 @@
 
 **Cost.** One more request of each standby when a rival wins before it has seen the vacancy.
 
-## What remains
-
-A caller of the proxy may leave after a `200`. The proxy cancels its other copies, but a waking node reads the request first: 61 of 300 elections got such a term. It would take a bound on the term, as [for `once`](the-proxy-stranded-a-name-after-202.md).
+A caller of the proxy may leave after a `200`, which took [another fix](the-proxy-won-a-term-after-200.md).

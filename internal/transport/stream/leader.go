@@ -25,6 +25,8 @@ const (
 	// MinTermLease leaves time for a campaign's flushes, and for a renewal to pass over a failed node.
 	MinTermLease = time.Second
 	maxHolder    = 512
+	// BeforeTermHeader has [LeaderCall.BeforeTerm]. It is no parameter, since a node of 0.4.0 would refuse that.
+	BeforeTermHeader = "Verdict-Before-Term"
 )
 
 // LeaderOp is what a LeaderCall does. It is the request's method.
@@ -64,6 +66,8 @@ type LeaderCall struct {
 	// A look waits for as long as the election has this Term and Held.
 	Term uint64
 	Held bool
+	// BeforeTerm, unless 0, lets a campaign begin a term only while the latest is lower. From then on it is answered as a look is.
+	BeforeTerm uint64
 }
 
 // ParseLeaderCall returns the call of a request. A parameter that is not understood is an error.
@@ -150,6 +154,8 @@ func (c LeaderCall) Request() *Request {
 	}}
 	if c.Op == LeaderRenew {
 		r.Header.Set("Idempotency-Key", c.Token) // which tells a balancer that it may be sent on a shared connection
+	} else if c.Op == LeaderCampaign && c.BeforeTerm > 0 {
+		r.Header.Set(BeforeTermHeader, strconv.FormatUint(c.BeforeTerm, 10))
 	}
 	return r
 }
