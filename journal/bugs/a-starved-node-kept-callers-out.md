@@ -6,8 +6,8 @@
 
 **Cause.** [A starved node](../a-slow-node-only-votes.md) stays so for a minute, since Go clients gain nothing by its return. It also rationed its handshakes for that long, and other callers are not told to keep away.
 
-**Fix.** It rations them only until a second after it was last slow or crowded.
+**Fix.** It rations them only until a second after it was last slow or crowded. A second test still saw up to 2,473 calls of 4,000 late on cores that other work filled, so it now rations only those of Go clients.
 
-**Test.** `TestAStarvedNodeShakesHandsAgainAsSoonAsItIsWell`.
+**Test.** `TestAStarvedNodeShakesHandsAgainAsSoonAsItIsWell` and `TestAStarvedNodeSpendsATenthOfItsTimeOnTheHandshakesOfGoClients`.
 
-**Cost.** None was measured. While it really is short of time, new connections still wait.
+**Cost.** A crowd of other callers can take a starved node's time with handshakes, as in 0.4.0.

@@ -13,7 +13,7 @@ import (
 //
 //   - The sound survivors pass it over at once, together with the dead (standins.go). One of them is enough.
 //   - It copies slowly, and is copied only if no other will do (package copying).
-//   - It shakes few hands for as long as it is still slow (package edge), and the other nodes tell their Go clients not to dial it.
+//   - It shakes few Go clients' hands for as long as it is still slow (package edge), and the other nodes tell their Go clients not to dial it.
 //
 // Relieved of that work it may look well, so that is no reason to come back soon. journal/a-slow-node-only-votes.md has the measurements.
 
@@ -133,7 +133,7 @@ func (rs *Replicas) IsStarved(id uint32) bool {
 	return h != nil && h.starved.Load()
 }
 
-// IsAcutelyStarved reports whether this node is starved, and has no time for handshakes. Callers that know no other node wait for those.
+// IsAcutelyStarved reports whether this node is starved, and has no time for handshakes.
 func (rs *Replicas) IsAcutelyStarved() bool {
 	h := rs.host.Load()
 	return h != nil && h.acutelyStarved.Load()

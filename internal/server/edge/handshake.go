@@ -84,7 +84,7 @@ func (hs *handshakes) awaitRoom() {
 func (hs *handshakes) admit(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	c, queue := hello.Conn.(*Conn), hs.pools
 	c.endParsing()
-	if slices.Contains(hello.SupportedProtos, "h2") || slices.Contains(hello.SupportedProtos, stream.ALPN) {
+	if c.isGoClient = slices.Contains(hello.SupportedProtos, stream.ALPN); c.isGoClient || slices.Contains(hello.SupportedProtos, "h2") {
 		queue = hs.others
 	}
 	err := queue.await(c)
