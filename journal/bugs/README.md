@@ -544,6 +544,7 @@ Found in release 0.2.0:
 - [Slow campaigns burnt terms and never led](slow-campaigns-burnt-terms.md)
 - [Node lost results while its event loop was busy](nodes-busy-loop-lost-results.md)
 - [Small files pushed a scan off the change log](small-files-pushed-a-scan-off-the-log.md)
+- [A short-lived change log outran a scan](a-short-lived-log-outran-a-scan.md)
 - [In a long log of `once`, a spent token claimed again](long-log-forgot-a-spent-token.md)
 - [`import --identity` passed over chains and claims](identity-skipped-chains-and-claims.md)
 - [A note passed for a large output](a-note-passed-for-a-large-output.md)
