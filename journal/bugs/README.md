@@ -599,3 +599,4 @@ Found in release 0.2.0:
 - [The beats of calls without a run buried the nodes](beats-of-waiting-calls-buried-the-nodes.md)
 - [A run's end was dropped if it came just before the withdrawal of a takeover](an-end-came-before-the-withdrawal-of-a-takeover.md)
 - [Void claims were listed as in progress](void-claims-were-listed-as-in-progress.md)
+- [Campaigns kept a cluster down after a freeze](campaigns-kept-a-cluster-down-after-a-freeze.md)

@@ -27,9 +27,18 @@ func TestKnownIssueACrowdOfOnceIsSlowToRecoverFromALongFreeze(t *testing.T) {
 	prolongsOverloads(t, "crowd-of-once", 8, 4)
 }
 
+func TestKnownIssueCampaignsWithLongTimeoutsProlongAFreeze(t *testing.T) {
+	_, broken := playOverloads(t, "patient-campaigns", 2)
+	known.Issue(t, broken)
+}
+
 func prolongsOverloads(t *testing.T, faults string, seeds, most int) {
-	var broken error
-	var prolonged int
+	prolonged, broken := playOverloads(t, faults, seeds)
+	known.Race(t, broken, known.AtMost("overloads that outlasted their cause", prolonged, most))
+}
+
+// playOverloads returns how many overloads outlasted their cause, and the report of one.
+func playOverloads(t *testing.T, faults string, seeds int) (prolonged int, broken error) {
 	err := sim.Simulator{Program: buildWith(t, faults), OverloadEvery: 1}.Search(t.Context(), 1, seeds, func(run *sim.Run) bool {
 		if slices.ContainsFunc(run.Broken, func(p string) bool { return p != string(history.Subsides) && p != string(history.Progress) }) {
 			t.Error(run.Report)
@@ -41,7 +50,7 @@ func prolongsOverloads(t *testing.T, faults string, seeds, most int) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	known.Race(t, broken, known.AtMost("overloads that outlasted their cause", prolonged, most))
+	return prolonged, broken
 }
 
 // buildWith leaves the product as shipped, and bends only the draw of faults. Any change to the code changes which seeds fail.
