@@ -16,10 +16,9 @@ const neededFor = 2 * maxHedgeDelay
 
 func (l *link) isGone() bool { return l.fault != nil && !l.connected() }
 
-// hasOutwaited reports whether the call has waited long enough for a replica that seems to be needed. One that still decides other calls
-// only has a long line.
+// hasOutwaited reports whether the call has waited long enough for a replica that seems to be needed.
 func (call *call) hasOutwaited(l *link) bool {
-	return min(time.Since(call.sentAt), time.Since(l.wonAt)) >= neededFor || !l.connected() || l.muteFor() >= maxHedgeDelay
+	return time.Since(call.sentAt) >= neededFor || !l.connected() || l.muteFor() >= maxHedgeDelay
 }
 
 // mustWaitFor reports whether the call is a proposal that stays with a late replica, since its group's majority needs that.
