@@ -45,7 +45,7 @@ With the two dead from the start, three nodes carry the load easily. If they die
 2. The fetch that earns a turn waited for the links' queues to end.
 3. Clients hedged their late proposals at another survivor, which sometimes won first. They then passed the home over, so its slots took two phases as well. The client ends such suspicions when most replicas are suspects, but did not count the dead ones.
 
-Nothing is gained by passing over a replica that every majority needs. So it keeps its proposals (`client/needed.go`), unless it is mute, refuses, or has decided nothing for a second. A fetch for a turn waits for queues for 250 ms at most.
+Nothing is gained by passing over a replica that every majority needs. So it keeps its proposals (`client/needed.go`), unless it is mute, refuses, or has had one for a second. A fetch for a turn waits for queues for 250 ms at most.
 
 Each cell is the proposals that timed out after 3 s, in single runs of 8 to 12 s on five nodes of one core with TLS, 20 groups and 2,000 clients. Two nodes die at 2 s. The machine's other cores were busy.
 
@@ -58,9 +58,10 @@ Each cell is the proposals that timed out after 3 s, in single runs of 8 to 12 s
 | that, and the fetch passes queues | 0; 0; 0 | 0; 5 | 0 |
 | that, and dead seats are passed over at once | 0; 13,091 | 0 | 0 |
 | that, and proposals are kept back until the turn is earned | | | 8,880 |
-| **as it is** | **0; 0; 0** | 226; 6,385; 0 | |
+| **as it is** | **0; 0; 0** | 8,780; 0; 0 | |
+| as it is, but the second counts from the replica's last decision | 0; 0; 0 | 226; 6,385; 0 | |
 
-The last two trials gained nothing, and were left out. The trials' rule was simpler than the final one, which must also leave a node that only this client takes for needed.
+To pass dead seats over at once, to keep proposals back, and to count from the last decision gained nothing, and were left out. The last of those was in the build with all fixes on the fifty machines. The trials' rule was simpler than the final one, which must also leave a node that only this client takes for needed.
 
 ## What remains
 

@@ -650,8 +650,16 @@ Two draws were narrowed after they had failed. Neither had ever been required, a
 - With the slowest nodes and a crowd that calls `once`, a freeze lasts 4 s and not 8. The longer one failed in one seed of eight, for a cause that was not found.
 - The seeds of overloads keep right clocks, as they did before. With skewed ones, 2 schedules of 30 were slow to recover.
 
-When the overloads began to take seven kinds of call in turn, only 10 of CI's seeds were left for proposals. A draw of their own gives them their 32 again. The other kinds have 4 s more to recover than proposals do.
+When the overloads began to take seven kinds of call in turn, only 10 of CI's seeds were left for proposals. A draw of their own gives them their 32 again. The other kinds have 4 s more to recover than proposals do, and a p99 of 1.5 s counts as recovered for them.
 
 ## A late copy of a begin
 
 `TestAReleaseStopsALateClaimAndSparesAnothersRun` failed once, apparently because a request that was still on its way reached the nodes. Its front now refuses those.
+
+## What a second reader found weaker beside clocks, hedges and leases
+
+- **Wrong clocks.** In the skewed half of the seeds, the feed's judge discounts `complete` by the skew, and the reader drops its cursor's ticket as it reconnects. A rule's watermark falls back by the skew, so it may retire nothing. The earlier checks thus cover half as many seeds.
+- **Closed elections.** Half of the seeds with chains may seal or retire their only election, after which it tests no more terms.
+- **Hedges after a slow answer.** The known issue played an answer of 1.5 s. The ordinary test now plays 1.3 s and allows 2.3 s, and the known issue 1.9 s. No test shows the 1.6 s that its entry names.
+- **A surge of claims.** The known issue on real nodes has 200 clients in place of one, and allows nine tenths to be late. That one client recovers is tested only with simulated nodes.
+- **A lease of 3 s.** Its test passes with a mock that links again after 100 ms, where it took 1 s. The nodes' own tests of knocking, and [the measurements](bugs/a-cut-of-half-a-lease-ended-terms.md), support that figure.

@@ -9,4 +9,4 @@
 **Tests.** `TestASlowNodeThatEveryMajorityNeedsKeepsItsProposals`, `TestAFetchThatEarnsATurnWaitsForQueuesOnlyForAMoment`, `TestCallsForASetThatIsShortOfTimeGoThroughNoOtherNode`,
 `TestWhileEveryReplicaVotesANodeStaysStarvedButDoesNotBecomeSo` and `TestOnlyItsNeighboursTellClientsThatANodeIsStarved`. `TestIdleCoresTellASoundNodeFromOneThatIsAsLate` now begins beside a dead node, and not one that is aside.
 
-**Cost.** If a client cannot reach two sound replicas and a third fails silently, its proposals wait for up to 1.5 s before they move on: `TestANodeThatSeemsToBeNeededIsStillLeftInTime`.
+**Cost.** If a client cannot reach two sound replicas and a third fails silently, its proposals wait for up to 1.5 s before they move on: `TestANodeThatSeemsToBeNeededIsStillLeftInTime`. The reads behind them on that link are not hedged meanwhile.

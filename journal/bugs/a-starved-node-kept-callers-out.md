@@ -6,7 +6,7 @@
 
 **Cause.** [A starved node](../a-slow-node-only-votes.md) stays so for a minute, since Go clients gain nothing by its return. It also rationed its handshakes for that long, and other callers are not told to keep away.
 
-**Fix.** It rations them only until a second after it was last slow or crowded. A second test still saw up to 2,473 calls of 4,000 late on cores that other work filled, so it now rations only those of Go clients.
+**Fix.** It rations them only until a second after it was last slow or crowded. A second test still saw up to 2,473 calls of 4,000 late on cores that other work filled, so it now rations only those of Go clients, which have a queue of their own.
 
 **Test.** `TestAStarvedNodeShakesHandsAgainAsSoonAsItIsWell` and `TestAStarvedNodeSpendsATenthOfItsTimeOnTheHandshakesOfGoClients`.
 

@@ -20,6 +20,7 @@ To doubt every write that lacks the handler's context was not built: drivers wit
 
 A model-run test of the fix found two faults. A hang-up was hidden without a bound, and writes never waited. So a stream that ends at `close` stayed at `409`, and an endless generator starved the event loop. Now each write yields, and wakes even those who wait behind `compression`, and a response that has begun is given up after 10 s.
 And every answer from a promise of the outer context was doubted, which lost the receipts of handlers whose pool had connected during authentication.
+A second reader found that the waking also called listeners which the handler had removed, so that a handler could repeat its steps. Only those that `compression` has taken, and that are not removed, are called now.
 
 ## What remains
 

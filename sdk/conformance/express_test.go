@@ -61,6 +61,10 @@ func TestAPipeIntoAnExpressResponseOutlastsAHangUp(t *testing.T) {
 		defer s.awaitBank("endless-closed")
 		s.hangUpAt("drained", "POST /drained?compress=1&outlast=1&order=drained", name, "")
 		s.awaitBank("drained-end")
+		for order, query := range map[string]string{"stepped": "", "squeezed": "&compress=1"} { // a listener that was removed must not repeat its step
+			s.hangUpAt(order, "POST /stepped?outlast=1&order="+order+query, name, "")
+			s.awaitBank(order + "-21")
+		}
 		for _, through := range []string{"pipe", "pipeline", "generator"} {
 			for _, size := range []int{10, 1_000_000} {
 				for _, isEarly := range []bool{true, false} {

@@ -163,7 +163,6 @@ type Conn struct {
 	parsing          bool   // it holds a place in its set's parsing
 	endHandshakeWork func() // set while it is the connection's turn in a handshakeQueue
 	admitted         stormMark
-	isGoClient       bool // by its hello
 	measured         stormSample
 
 	inputOver atomic.Bool

@@ -51,12 +51,14 @@ type handshakes struct {
 	// pools is for clients that speak only HTTP/1.1, and others for those that need only one connection, so that a crowd
 	// of the first keeps none of the second waiting, even at the same address.
 	pools, others *handshakeQueue
-	storm         stormDetector
+	// streams is for Go clients. They dial the other replicas too, so only they are kept waiting by a starved node.
+	streams *handshakeQueue
+	storm   stormDetector
 }
 
 // newHandshakes takes the line of the pools' open connections, whose input goes first.
 func newHandshakes(cores int, pooled *turns) *handshakes {
-	hs := &handshakes{others: newHandshakeQueue(cores, func() {})}
+	hs := &handshakes{others: newHandshakeQueue(cores, func() {}), streams: newHandshakeQueue(cores, func() {})}
 	hs.pools = newHandshakeQueue(cores, func() {
 		time.Sleep(hs.storm.delay(hs.storm.turns))
 		pooled.take(0)
@@ -84,7 +86,9 @@ func (hs *handshakes) awaitRoom() {
 func (hs *handshakes) admit(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	c, queue := hello.Conn.(*Conn), hs.pools
 	c.endParsing()
-	if c.isGoClient = slices.Contains(hello.SupportedProtos, stream.ALPN); c.isGoClient || slices.Contains(hello.SupportedProtos, "h2") {
+	if slices.Contains(hello.SupportedProtos, stream.ALPN) {
+		queue = hs.streams
+	} else if slices.Contains(hello.SupportedProtos, "h2") {
 		queue = hs.others
 	}
 	err := queue.await(c)

@@ -103,7 +103,7 @@ func NewPort(listener net.Listener, cfg Config) *Port {
 		a.paceHandshakesFor(int(min(cfg.Cores, uint(process.Cores))))
 	}
 	a.http2, a.conns.refusals, a.conns.batchGap, a.conns.busy = cfg.HTTP2, cfg.Refusals, cfg.BatchGap, cfg.Busy
-	a.conns.handshakes.others.starved = cfg.Starved
+	a.conns.handshakes.streams.starved = cfg.Starved
 	a.conns.beginBatch, a.conns.rhythm = cfg.BeginBatch, cfg.Rhythm
 	return &Port{a, newHTTP1Server(cfg.Log, cfg.HTTP1)}
 }

@@ -79,8 +79,7 @@ const (
 	maxWaiting = 8192
 	// longestPause is how long a waiting hello can keep the node from accepting others.
 	longestPause = 3 * time.Second
-	// On a starved node a worker rests for starvedRest times as long as a Go client's handshake has taken, with its waits for the processor.
-	// Such a client dials the other replicas too. Any other caller may know only this node, and would be late.
+	// On a starved node a worker rests for starvedRest times as long as a handshake has taken, with its waits for the processor.
 	starvedRest, longestStarvedRest = 9, 250 * time.Millisecond
 )
 
@@ -193,7 +192,7 @@ func (q *handshakeQueue) work() {
 		began := time.Now()
 		h.turn <- nil
 		<-h.computed
-		if h.conn.isGoClient && q.starved != nil && q.starved() {
+		if q.starved != nil && q.starved() {
 			time.Sleep(min(starvedRest*time.Since(began), longestStarvedRest) * time.Duration(q.workers))
 		}
 		q.pace()

@@ -10,19 +10,20 @@ import (
 )
 
 func TestAStarvedNodeSpendsATenthOfItsTimeOnTheHandshakesOfGoClients(t *testing.T) {
-	type scene struct {
-		starved bool
-		offer   string
-	}
-	for s, want := range map[scene]int64{{false, stream.ALPN}: 100, {true, stream.ALPN}: 10, {true, "h2"}: 100} {
+	for starved, want := range map[bool]int64{false: 100, true: 10} {
 		synctest.Test(t, func(t *testing.T) {
 			set := oneCore(newConnSet(slog.New(slog.DiscardHandler)), 1)
-			set.handshakes.others.starved = func() bool { return s.starved }
-			c := (&crowd{dials: 120, accepted: true, offer: []string{s.offer}, set: set}).arrive()
+			set.handshakes.streams.starved = func() bool { return starved }
+			c := (&crowd{dials: 120, accepted: true, offer: []string{stream.ALPN}, set: set}).arrive()
 			if time.Sleep(99500 * time.Microsecond); c.served.Load() != want {
-				t.Errorf("with %+v it began %d handshakes in 100 ms", s, c.served.Load())
+				t.Errorf("with starved=%t it began %d handshakes in 100 ms", starved, c.served.Load())
+			}
+			other := (&crowd{dials: 20, accepted: true, offer: []string{"h2"}, set: set}).arrive()
+			if time.Sleep(100 * time.Millisecond); other.served.Load() != 20 {
+				t.Errorf("with starved=%t, %d of 20 other callers got past them", starved, other.served.Load())
 			}
 			<-c.gone
+			<-other.gone
 			time.Sleep(time.Second) // for the worker's last rest
 		})
 	}

@@ -78,6 +78,19 @@ app.all('/:how', async (req, res, next) => {
     for (let i = 0; i < 100; i++) if (!res.write(Buffer.alloc(10_000))) await once(res, 'drain');
     return bank(`${req.query.order}-end`).then(() => res.end());
   }
+  if (how === 'stepped') {
+    let steps = 0;
+    const step = i => {
+      steps++;
+      if (i === 20) return bank(`${req.query.order}-${steps}`).then(() => res.end());
+      if (res.write(Buffer.alloc(10_000))) return step(i + 1);
+      res.on('drain', function next() {
+        res.off('drain', next);
+        step(i + 1);
+      });
+    };
+    return step(0);
+  }
   if (how === 'cookie') return res.append('set-cookie', 'a=1').end();
   if (how === 'file') return res.sendFile(process.argv[1], {dotfiles: 'allow'});
   if (how === 'pipeline') return pipeline(new Readable({read() { this.destroy(new Error('broken')); }}), res, () => {});

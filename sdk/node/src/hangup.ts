@@ -16,16 +16,37 @@ export function keepBody(req: IncomingMessage): void {
   req.once('end', () => Reflect.deleteProperty(socket, 'readable'));
 }
 
+/** Returns what emits `drain`, also to the listeners that compression has moved to a stream of its own. */
+function trackDrains(res: ServerResponse): () => void {
+  type Listener = ((...args: any[]) => void) & {listener?: unknown}; // `once` wraps the caller's
+  const {on, removeListener} = res;
+  const moved = new Set<Listener>();
+  res.on = (event: string, listener: Listener) => {
+    const result = Reflect.apply(on, res, [event, listener]);
+    if (event === 'drain' && !res.rawListeners(event).includes(listener)) moved.add(listener);
+    return result;
+  };
+  res.off = res.removeListener = (event: string, listener: Listener) => {
+    for (const each of event === 'drain' ? moved : []) if (each === listener || each.listener === listener) moved.delete(each);
+    return Reflect.apply(removeListener, res, [event, listener]);
+  };
+  return () => {
+    const waiting = [...moved];
+    res.emit('drain');
+    for (const listener of waiting) listener.call(res);
+  };
+}
+
 /**
  * Hides a hang-up from the response until that has ended or run out of patience, and drops what is written meanwhile. Its closing would stop every pipe into it.
- * Outer steps are told at once. It calls `fail` if the response will not end, or may not.
+ * Outer steps are told at once. It calls `fail` if the response will not end, or may not. It returns what emits `drain`.
  */
-export function keepResponse({socket}: IncomingMessage, res: ServerResponse, fail: () => void): void {
-  const {emit, write, end, on} = res;
+export function keepResponse({socket}: IncomingMessage, res: ServerResponse, fail: () => void): () => void {
+  const emitDrain = trackDrains(res);
+  const {emit, write, end} = res;
   const {destroy} = socket;
   const [outer, sources] = [res.rawListeners('close') as (() => void)[], new Set<Readable>()];
   let [isHidden, isOver, isDraining] = [false, false, false];
-  let awaitingDrain: (() => void)[] = []; // the latest; one that `once` has added runs only once
   let patience: NodeJS.Timeout | undefined;
   const stopHiding = (): boolean => {
     const wasHidden = isHidden;
@@ -40,16 +61,10 @@ export function keepResponse({socket}: IncomingMessage, res: ServerResponse, fai
 
   const drain = (): void => {
     isDraining = false;
-    const elsewhere = awaitingDrain.filter(listener => !res.rawListeners('drain').includes(listener)); // compression has them listen to its own stream
-    res.emit('drain');
-    for (const listener of elsewhere) listener.call(res);
+    emitDrain();
     for (const source of sources) source.resume();
   };
 
-  res.on = (event: string, listener: (...args: any[]) => void) => {
-    if (event === 'drain') awaitingDrain = [...awaitingDrain.slice(-7), listener];
-    return Reflect.apply(on, res, [event, listener]);
-  };
   res.emit = (event: string | symbol, ...args: any[]) => {
     if (event !== 'close' || isOver) return Reflect.apply(emit, res, [event, ...args]);
     isHidden = true;
@@ -82,4 +97,5 @@ export function keepResponse({socket}: IncomingMessage, res: ServerResponse, fai
     if (res.headersSent && (isInHandler(res) || isHidden && !sources.size)) giveUp();
     return destroy.call(socket, error);
   };
+  return emitDrain;
 }

@@ -162,11 +162,10 @@ function send(res: ServerResponse, stored: Buffer): void {
 /** Keeps a response from its caller until the returned function is called. It gives what to store once the response has ended, or has outgrown a record. */
 function holdBack(req: IncomingMessage, res: ServerResponse, store: (stored: Buffer) => void): () => void {
   const fail = (): void => store(problem(500, 'The request with this Idempotency-Key failed, and may have been carried out. It is not run again.'));
-  keepResponse(req, res, fail);
-  const {writeHead, flushHeaders, write, end, on, addTrailers} = res;
+  const emitDrain = keepResponse(req, res, fail);
+  const {writeHead, flushHeaders, write, end, addTrailers} = res;
   const outer = structuredClone({...res.getHeaders()}); // outer middleware has set these, and will set them again
   const parts: Buffer[] = []; // the head, and then the body
-  const awaitingDrain: (() => void)[] = [];
   let [size, isHeld, hasEnded, stated, trailers] = [0, true, false, NaN, ''];
   const tooLarge = (): void => store(problem(500,
     `The request with this Idempotency-Key was answered with status ${res.statusCode}, but that response is too large to replay. It may not have been carried out in full.`));
@@ -227,20 +226,12 @@ function holdBack(req: IncomingMessage, res: ServerResponse, store: (stored: Buf
     else destroy.call(socket, error);
     return socket;
   };
-  res.on = (event: string, listener: (...args: any[]) => void) => {
-    if (event === 'drain' && isHeld) awaitingDrain.push(listener);
-    return Reflect.apply(on, res, [event, listener]);
-  };
   return () => {
     isHeld = false;
     socket.destroy = destroy;
     if (isToBeClosed) res.once('finish', () => socket.destroy());
     const body = Buffer.concat(parts.splice(0).slice(1));
     if (hasEnded) Reflect.apply(end, res, [body]);
-    else if (Reflect.apply(write, res, [body])) {
-      const elsewhere = awaitingDrain.filter(listener => !res.rawListeners('drain').includes(listener)); // compression has them listen to its own stream
-      res.emit('drain');
-      for (const listener of elsewhere) listener.call(res);
-    }
+    else if (Reflect.apply(write, res, [body])) emitDrain();
   };
 }
