@@ -169,3 +169,42 @@ func TestAClosedJavaClientFreesItsThreadsAndConnectionsWithoutACollection(t *tes
 		t.Errorf("%v: %s", err, output)
 	}
 }
+
+// aLateTask plays a thread that loses its processor while it hands the client a task, as a call without a deadline sets its timer.
+const aLateTask = `
+import io.github.verdictproject.client.VerdictClient;
+import java.util.concurrent.*;
+
+public class Main {
+  static Object field(Object of, String name) throws Exception {
+    var field = of.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field.get(of);
+  }
+
+  public static void main(String[] args) throws Exception {
+    Object cluster = field(VerdictClient.fromEnvironment(), "cluster");
+    var thread = (ScheduledThreadPoolExecutor) field(cluster, "thread");
+    var after = cluster.getClass().getDeclaredMethod("after", double.class, Runnable.class);
+    after.setAccessible(true);
+    var held = new Semaphore(0);
+    thread.execute(held::acquireUninterruptibly);
+    var late = thread.schedule(() -> {}, 0, TimeUnit.SECONDS);
+    thread.getQueue().remove(late);
+    held.release();
+    thread.submit(() -> {}).get();
+    after.invoke(cluster, Double.POSITIVE_INFINITY, (Runnable) () -> {});
+    thread.getQueue().add((Runnable) late);
+    late.get(20, TimeUnit.SECONDS);
+  }
+}
+`
+
+func TestAJavaCallWithoutADeadlineHoldsUpNoOther(t *testing.T) {
+	c, source := startCluster(t, local.Config{Nodes: 3}), filepath.Join(t.TempDir(), "Main.java")
+	must(t, os.WriteFile(source, []byte(aLateTask), 0o600))
+	program := commandWith(c.settings(), "timeout", "180", "java", "-cp", filepath.Join(installed(t), "java/verdict-client.jar"), source)
+	if output, err := program.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
+	}
+}

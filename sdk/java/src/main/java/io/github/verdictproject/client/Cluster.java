@@ -57,6 +57,7 @@ final class Cluster {
   private static final long BATCHES_TURN = 250;
   private static final int PLENTY_OF_BATCHES = 256;
   static final double NEVER = Double.POSITIVE_INFINITY;
+  private static final double LONGEST_DELAY = 1e12; // 31 years. Near the largest long, the JDK's order of tasks overflows, and due ones wait behind it for ever
   private static final long ORIGIN = System.nanoTime();
 
   final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(1, task -> Threads.daemon("verdict", task));
@@ -98,7 +99,7 @@ final class Cluster {
   }
 
   Future<?> after(double delay, Runnable task) {
-    return thread.schedule(task, (long) (delay * 1e6), TimeUnit.NANOSECONDS);
+    return thread.schedule(task, (long) (Math.min(delay, LONGEST_DELAY) * 1e6), TimeUnit.NANOSECONDS);
   }
 
   /** Begins to open the connections that are missing. */
