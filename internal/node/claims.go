@@ -44,7 +44,7 @@ func (n *Node) withHolders(ctx context.Context, after string, page []replica.Ent
 	for i, e := range page {
 		slots[i] = e.Slot
 	}
-	missing, err := claim.MissingHolders(n.ClaimSlots(ctx, func() {}), after, slots, withoutProofs)
+	missing, err := claim.MissingHolders(steadySlots{n.ClaimSlots(ctx, func() {})}, after, slots, withoutProofs)
 	if err != nil {
 		return nil, fmt.Errorf("the holders of claimed names cannot be read: %w", err)
 	} else if len(missing) == 0 {
@@ -59,6 +59,22 @@ func (n *Node) withHolders(ctx context.Context, after string, page []replica.Ent
 		whole = append(whole, e)
 	}
 	return whole, nil
+}
+
+// steadySlots asks again in halves for what a node has shed. The holders of a page take several rounds of many reads, and if one
+// that is shed undid them all, a listing or a seal would never end on a node with little room.
+type steadySlots struct{ claim.Slots }
+
+func (s steadySlots) Do(ops ...chain.Op) ([]chain.Slot, error) {
+	found, err := s.Slots.Do(ops...)
+	if len(ops) < 2 || !errors.Is(err, chains.ErrOverloaded) {
+		return found, err
+	}
+	if found, err = s.Do(ops[:len(ops)/2]...); err != nil {
+		return nil, err
+	}
+	rest, err := s.Do(ops[len(ops)/2:]...)
+	return append(found, rest...), err
 }
 
 // firstIndex turns the slot of a name's holder into that of its first intent.

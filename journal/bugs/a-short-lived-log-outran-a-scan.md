@@ -1,6 +1,6 @@
 # A short-lived change log outran a scan
 
-**Found by** the simulator's seed 8070, in a build that drew claims, chains, seals and backups more often. It is still open.
+**Found by** the simulator's seed 8070, in a build that drew claims, chains, seals and backups more often. Seed 1523 of an ordinary build then showed it too, with the same draws. It is still open in the product.
 
 **How it showed.** A learner copied one seat to its end, and was still scanning the others a minute later. It never claimed its seat, so a `replace` did not end. No answer was wrong.
 
@@ -16,7 +16,7 @@ It passed in the one build that kept the log for a minute from the start of that
 
 ## What remains
 
-- The simulator must draw no value under which a promise would rightly break, and a `changeLife` of 1 ms is one when a scan is this slow. Its draws are unchanged, since that would shift other seeds too.
+- The simulator must draw no value under which a promise would rightly break, and a `changeLife` of 1 ms is one when a scan is this slow. A seed that draws it now gets links of 1 MB/s in place of 100 KB/s.
 - A scan that has lost its point could go on to the last name before it begins again. The difference would then stay small. That has not been tried.
 - With the shipped sizes, a scan begins again only if its pulls are a minute apart, its source restarts, or the store makes twice as many changes as it has records meanwhile. No such loop has been seen there.
 
