@@ -349,12 +349,16 @@ func (l *link) keepAlive() {
 	case now.Sub(l.wantedAt) >= idleTimeout && l.queue.len() == 0 && (l.silent || !inUse):
 		l.replace(nil)
 	case (inUse && l.needsPing(now) || l.mayBeBalancer()) && !l.pinging: // behind a balancer, the next call may have no other stream to go to
-		l.pinging, l.pingedAt, l.heardAt = true, now, now
-		l.request(stream.Ping, func(reply stream.Reply, took time.Duration) {
-			l.pings.add(took)
-			l.pinging, l.pingTook, l.quickest = false, took, time.Since(l.pingedAt)
-			l.roundTrip, _ = l.pings.summary()
-			l.resize(reply, took)
-		})
+		l.ping(now)
 	}
+}
+
+func (l *link) ping(now time.Time) {
+	l.pinging, l.pingedAt, l.heardAt = true, now, now
+	l.request(stream.Ping, func(reply stream.Reply, took time.Duration) {
+		l.pings.add(took)
+		l.pinging, l.pingTook, l.quickest = false, took, time.Since(l.pingedAt)
+		l.roundTrip, _ = l.pings.summary()
+		l.resize(reply, took)
+	})
 }

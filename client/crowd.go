@@ -85,3 +85,10 @@ func (l *link) mayBeHedged() bool {
 func (l *link) mayBeProbed() bool {
 	return !l.lags(l.probedAt) && l.client.probes.left() >= 1
 }
+
+// pingIfQuiet finds out whether a node is mute, while a hedge is held back. The next routine ping may be a second away.
+func (l *link) pingIfQuiet() {
+	if now := time.Now(); l.connected() && !l.pinging && now.Sub(l.heardAt) >= maxHedgeDelay {
+		l.ping(now)
+	}
+}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"strconv"
 	"testing"
 	"time"
 )
@@ -44,6 +45,29 @@ func TestANodeThatSeemsToBeNeededIsStillLeftInTime(t *testing.T) {
 				calls.Wait()
 				atMost(t, "the longest wait", calls.longest, 3*maxHedgeDelay)
 			})
+		})
+	}
+}
+
+func TestAFrozenNodeIsSoonFoundMuteThoughNoHedgeIsLeft(t *testing.T) {
+	for phase := time.Duration(0); phase < pingInterval; phase += pingInterval / 5 {
+		simulated(t, func(t *testing.T, s *simulation) {
+			s.set(behaviour{sync: 200 * time.Millisecond})
+			s.offer(100, 2*time.Second, forever).Wait()
+			time.Sleep(phase)
+			s.freeze(0)
+			s.Client.mu.Lock()
+			s.plain().hedges = budget{at: time.Now()}
+			s.Client.mu.Unlock()
+			slot := ""
+			for i := 0; slot == "" || s.layout.Groups[s.layout.GroupOf(slot)][s.layout.Locate(slot).Order[0]].Node != s.layout.Nodes[0].ID; i++ {
+				slot = "late/" + strconv.Itoa(i)
+			}
+			began := time.Now()
+			if _, err := s.Propose(t.Context(), slot, nil); err != nil {
+				t.Fatal(err)
+			}
+			atMost(t, "the wait", time.Since(began), 3*maxHedgeDelay)
 		})
 	}
 }
