@@ -667,4 +667,4 @@ When the overloads began to take seven kinds of call in turn, only 10 of CI's se
 ## A change log of a millisecond on the slowest links
 
 Seed 1523 failed in CI: two emptied nodes were still scanning after a minute, and their sources kept pruning the points from which the scans had begun. [That draw](bugs/a-short-lived-log-outran-a-scan.md) keeps a log for less time than one pull takes, which switches off the product's guard.
-Such a seed now has links of 1 MB/s in place of 100 KB/s. Every other seed, and every judge, is as it was. The product is unchanged, so the two extremes no longer meet in any test.
+The one seed in twelve that may have slow links now keeps its log for 2 s. Its links, every other seed, and every judge are as they were. A second reader found the draw wrong, proposed this form, and found the cause only partly shown. The product is unchanged, so the two extremes no longer meet in any test.

@@ -10,4 +10,4 @@
 
 **Test.** `TestTheHoldersOfAPageAreReadThoughTheNodeShedsLargeRounds`. The seed and its shrunken form pass, which is weak evidence, since any change shifts their histories.
 
-**Cost.** A listing at an overloaded node asks up to a dozen smaller rounds before it fails.
+**Cost.** A listing at an overloaded node may ask for a round of n reads in up to 2n smaller ones.

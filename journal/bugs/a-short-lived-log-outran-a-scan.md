@@ -16,7 +16,7 @@ It passed in the one build that kept the log for a minute from the start of that
 
 ## What remains
 
-- The simulator must draw no value under which a promise would rightly break, and a `changeLife` of 1 ms is one when a scan is this slow. A seed that draws it now gets links of 1 MB/s in place of 100 KB/s.
+- The simulator must draw no value under which a promise would rightly break, and a `changeLife` of 1 ms is one when a scan is this slow. The one seed in twelve that may have slow links now draws 2 s in its place. In seed 1523 the last lost point came 18 s before the end, so slow scanning may be a cause as well.
 - A scan that has lost its point could go on to the last name before it begins again. The difference would then stay small. That has not been tried.
 - With the shipped sizes, a scan begins again only if its pulls are a minute apart, its source restarts, or the store makes twice as many changes as it has records meanwhile. No such loop has been seen there.
 

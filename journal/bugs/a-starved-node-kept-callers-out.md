@@ -10,4 +10,4 @@
 
 **Test.** `TestAStarvedNodeShakesHandsAgainAsSoonAsItIsWell` and `TestAStarvedNodeSpendsATenthOfItsTimeOnTheHandshakesOfGoClients`.
 
-**Cost.** A crowd of other callers can take a starved node's time with handshakes, as in 0.4.0.
+**Cost.** A crowd of other callers can take a starved node's time with handshakes, as in 0.4.0. With the third queue, half as many hellos again may wait.

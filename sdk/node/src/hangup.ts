@@ -31,7 +31,7 @@ function trackDrains(res: ServerResponse): () => void {
     return Reflect.apply(removeListener, res, [event, listener]);
   };
   return () => {
-    const waiting = [...moved];
+    const waiting = [...moved].filter(listener => !res.rawListeners('drain').includes(listener)); // compression gives them back if it declines
     res.emit('drain');
     for (const listener of waiting) listener.call(res);
   };

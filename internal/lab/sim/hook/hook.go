@@ -119,6 +119,10 @@ func Constant[T Integer](name string, shipped T, others ...int64) T {
 		Starved, name = true, name[:len(name)-1]
 	}
 	drawn := T(others[r.IntN(len(others))])
+	// A change log must outlast a pull, which on a starved seed's links takes hundreds of milliseconds: journal/bugs/a-short-lived-log-outran-a-scan.md.
+	if name == "defaultLimits.changeLife" && Random("starved").IntN(12) == 0 {
+		drawn = T(slices.Max(others))
+	}
 	Constants = append(Constants, Ingredient{name, fmt.Sprintf("%v in place of %v", drawn, shipped)})
 	return drawn
 }

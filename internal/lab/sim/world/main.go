@@ -30,7 +30,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
-	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -100,10 +99,6 @@ func drawSetup() setup {
 	}
 	if hook.Starved { // full links shed calls, so only the seeds that owe no answers in time have them
 		s.Bandwidth = pick(hook.Random("bandwidth"), 0, 100_000, 100_000, 1_000_000)
-	}
-	// A change log must outlast a pull, which on the slowest link takes hundreds of milliseconds: journal/bugs/a-short-lived-log-outran-a-scan.md.
-	if s.Bandwidth == 100_000 && slices.Contains(hook.Constants, hook.Ingredient{Name: "defaultLimits.changeLife", What: "1ms in place of 1m0s"}) {
-		s.Bandwidth = 1_000_000
 	}
 	// Most bugs show in a small run, and many small runs meet more cases than a few large ones.
 	switch size := r.IntN(500); {
