@@ -540,6 +540,7 @@ Found in release 0.2.0:
 - [A balancer's 404 ended terms, dropped results and left claims open](a-balancers-404-was-final.md)
 - [A read that was shed undid a seal's count](a-shed-read-undid-a-seals-count.md)
 - [A spent budget of hedges hid a silent node](a-spent-budget-hid-a-silent-node.md)
+- [A restore outran a refill](a-restore-outran-a-refill.md)
 - [A Java client stood still for ever](a-java-client-stood-still.md)
 - [Idle watches kept out a client's appends and claims](idle-watches-kept-out-appends.md)
 - [The packages believed a revoked node while they waited](waits-believed-a-revoked-node.md)

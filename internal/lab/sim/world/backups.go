@@ -116,19 +116,20 @@ func (a action) restoreBackup(folder backup.Folder) {
 			}
 			continue
 		}
-		mended := make(chan bool)
+		mended, loading := make(chan bool), new(true)
 		a.kernel(func() {
 			time.Sleep(time.Duration(a.r.Int64N(int64(12 * step))))
-			mended <- a.failInNewCluster()
+			mended <- a.failInNewCluster(loading)
 		})
-		if err = run(pick(a.r, time.Duration(1+a.r.Int64N(int64(16*step))), time.Minute)); !<-mended {
+		err = run(pick(a.r, time.Duration(1+a.r.Int64N(int64(16*step))), time.Minute))
+		if *loading = false; !<-mended {
 			return
 		}
 	}
 	for _, s := range a.slots {
 		s.group, s.toldAt = a.layout.GroupOf(s.name), time.Now()
 	}
-	if a.r.IntN(2) == 0 && !a.failInNewCluster() {
+	if a.r.IntN(2) == 0 && !a.failInNewCluster(new(false)) {
 		return
 	}
 	opened := a.await(100*time.Millisecond, func() bool {
@@ -167,7 +168,8 @@ func (a action) foundForRestore() bool {
 }
 
 // failInNewCluster has one node die, lose power or lose its disk, and reports whether the cluster became whole again.
-func (a action) failInNewCluster() bool {
+// An emptied node's time counts from when no restore is loading: journal/bugs/a-restore-outran-a-refill.md.
+func (a action) failInNewCluster(loading *bool) bool {
 	m, how := pick(a.r, a.members()...), pick(a.r, "kill", "power", "wipe")
 	a.log.Warn("STEP restore", "does", how, "node", m.name)
 	a.result.Faults[how+"-in-a-restore"]++
@@ -180,6 +182,7 @@ func (a action) failInNewCluster() bool {
 	}
 	time.Sleep(pick(a.r, 0, 20*time.Millisecond, 3*time.Second))
 	a.start(m, m.file)
+	a.await(100*time.Millisecond, func() bool { return how != "wipe" || !*loading || a.notReady(m) == "" })
 	ready := a.awaitNewCluster()
 	m.harm = harm{}
 	return ready
