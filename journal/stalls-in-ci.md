@@ -32,3 +32,8 @@ The four scenes of disks also take turns there, which takes about two minutes mo
 With stalls as well, scenes side by side then had waits of over 2 s in nearly every run, before the fix and after it. So the fix does not help nodes that are starved.
 
 We left the judge alone. It puts a breach in doubt only if a stall of over 250 ms explains it, and here it was right not to excuse three refusals that a bug had caused.
+
+## A frozen majority that was slow once
+
+In one run of `deployed`, the backlog of a frozen majority in HTTP/2 lasted 10.3 s of the 7 allowed. Two nodes of another test had been left running on other cores, and the generator itself was up to 98 ms late.
+On a machine of its own, three runs in turn gave 1.5, 3.1 and 3.8 s for that build (`38632b70`), and 1.5, 2.6 and 3.3 s for `9cc1bbeb`. So no regression is shown, and nor is the cause. The scene is unchanged.
